@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
@@ -18,196 +16,113 @@ import (
 )
 
 const (
-	// outageConfirmationDelay is how long a group must lack a leader, so that an election is not taken for a loss.
-	outageConfirmationDelay = 4 * time.Second
-	// minObservationTime lets a leader that has just lost its followers step down.
-	minObservationTime   = 1500 * time.Millisecond
 	recoveryPollInterval = 200 * time.Millisecond
-	recoveryTimeout      = 2 * time.Minute
-	// maxConcurrentRecoveries overlaps the timeouts for which each recovery waits on the lost nodes.
-	maxConcurrentRecoveries = 16
+	recoveryTimeout      = 5 * time.Minute
 )
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover [GROUP...]",
-		Short: "Continue groups that have lost two or three replicas from the best remaining one",
-		Long: "List each group, or each GROUP, that has lost commits or has no leader, with its best reachable replica and what\n" +
-			"may be lost. With --accept-loss the group continues from that replica, and its other replicas are deleted, also\n" +
-			"on nodes that return later. First start every node that still has its data. A group of which no reachable node\n" +
-			"has data is recovered only if it is named, and is then empty.",
+		Use:   "recover [--lost NODE,...]",
+		Short: "Continue the cluster without nodes or commits that are lost",
+		Long: "Print how each group that waits for a lost node, or has lost commits, would continue, and what may be lost.\n" +
+			"--lost must name every node that does not answer; first start every node that still has its data.\n\n" +
+			"With --apply or --accept-loss, all other nodes pause, abort their open transactions, and continue in a new\n" +
+			"generation. A lost node that returns keeps its data and does not serve. Repeat an interrupted command.",
+		Args: cobra.NoArgs,
 	}
-	remote := AddRemoteFlags(command, recoveryTimeout)
-	acceptsLoss := command.Flags().Bool("accept-loss", false, "recover the groups; without it nothing changes")
-	sourceNode := command.Flags().String("from", "", "continue each GROUP from the replica on this `node`, in place of the best one")
-	command.RunE = func(command *cobra.Command, groups []string) error {
-		if *sourceNode != "" && len(groups) == 0 {
-			return WithExitCode(errors.New("--from needs at least one GROUP"), ExitUsage)
-		}
+	remote, request, flags := AddRemoteFlags(command, recoveryTimeout), &adminv1.RecoverRequest{}, command.Flags()
+	flags.StringSliceVar(&request.Lost, "lost", nil, "the `nodes` without which the cluster continues")
+	flags.BoolVar(&request.Apply, "apply", false, "carry out the plan if it loses no commit")
+	flags.BoolVar(&request.AcceptLoss, "accept-loss", false, "carry out the plan even if it may lose commits")
+	flags.StringVar(&request.From, "from", "", "if status lists disputed replicas, keep the side of this `node`")
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
-		r := recovery{client: remote.newAdminClient(), groups: groups, sourceNode: *sourceNode, report: &adminv1.RecoveryReport{}}
-		err := r.planGroups(ctx)
-		if err != nil {
+		client := remote.newAdminClient()
+		plan, err := client.Recover(ctx, request)
+		switch {
+		case err != nil:
 			return err
+		case plan.IsApplied:
+			err = waitForService(ctx, client, request.Lost)
+		case request.Apply && plan.MayLoseCommits:
+			err = errors.New("the plan may lose commits, so it needs --accept-loss")
 		}
-		if *acceptsLoss {
-			err = r.recoverGroups(ctx)
-		}
-		return errors.Join(PrintResult(command, r.report, r.formatReport(*acceptsLoss)), err)
+		return errors.Join(PrintResult(command, plan, formatRecovery(plan)), err)
 	}
 	return command
 }
 
-// recovery is one run of the recover command.
-type recovery struct {
-	client *admin.Client
-	// groups has the arguments.
-	groups []string
-	// sourceNode is the value of --from.
-	sourceNode string
-	// instance is that of the node at --url.
-	instance string
-	// reachableNodes has the nodes whose status the plan in report used.
-	reachableNodes []*adminv1.NodeStatus
-	report         *adminv1.RecoveryReport
-}
-
-// fetchNodes returns the reachable nodes of r.instance, and the names of all groups.
-func (r *recovery) fetchNodes(ctx context.Context) (nodes []*adminv1.NodeStatus, groups []string, err error) {
-	status, err := r.client.GetClusterStatus(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	groups = status.LeaderlessGroups
-	for _, node := range status.Nodes {
-		for _, replica := range node.Replicas {
-			groups = append(groups, replica.Group)
-		}
-		if node.Instance == r.instance && r.instance != "" {
-			nodes = append(nodes, node)
-		}
-	}
-	if len(nodes) == 0 {
-		return nil, nil, errors.New("the node at --url has not joined the cluster; use a node that has data")
-	}
-	return nodes, slices.Compact(slices.Sorted(slices.Values(groups))), nil
-}
-
-// planGroups reports the groups that have a loss, or no leader throughout outageConfirmationDelay.
-func (r *recovery) planGroups(ctx context.Context) error {
-	gateway, err := r.client.GetNodeStatus(ctx)
-	if err != nil {
-		return err
-	}
-	r.instance = gateway.Instance
-	reachable, candidates, err := r.fetchNodes(ctx)
-	if err != nil {
-		return err
-	}
-	if r.sourceNode != "" && !slices.Contains(container.ConvertSlice(reachable, (*adminv1.NodeStatus).GetName), r.sourceNode) {
-		return WithExitCode(fmt.Errorf("node %q of --from is unknown or does not answer", r.sourceNode), ExitUsage)
-	}
-	for _, group := range r.groups {
-		if !slices.Contains(candidates, group) {
-			return WithExitCode(fmt.Errorf("group %q is unknown", group), ExitUsage)
-		}
-	}
-	candidates = slices.DeleteFunc(candidates, func(group string) bool { return len(r.groups) > 0 && !slices.Contains(r.groups, group) })
-	start, outageStarts := time.Now(), map[string]time.Time{}
-	return r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
-		r.report.Groups = admin.PlanRecovery(candidates, nodes, r.sourceNode)
-		r.reachableNodes = nodes
-		isDone = time.Since(start) >= minObservationTime
-		previous := outageStarts
-		outageStarts = map[string]time.Time{}
-		for _, group := range r.report.Groups {
-			outageStarts[group.Group] = cmp.Or(previous[group.Group], time.Now())
-			isDone = isDone && (group.Loss != nil || time.Since(outageStarts[group.Group]) >= outageConfirmationDelay)
-		}
-		return isDone
-	})
-}
-
-// pollNodes passes the nodes' status to check until that returns true.
-func (r *recovery) pollNodes(ctx context.Context, check func([]*adminv1.NodeStatus) (isDone bool)) error {
+// waitForService returns once every group serves on a node outside lost.
+func waitForService(ctx context.Context, client *admin.Client, lost []string) error {
 	for {
-		nodes, _, err := r.fetchNodes(ctx)
-		if err != nil || check(nodes) {
-			return err
+		status, err := client.GetClusterStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("the plan is applied, but not every group is known to serve; see status: %w", err)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(recoveryPollInterval):
-		}
-	}
-}
-
-func (r *recovery) startRecovery(ctx context.Context, group *adminv1.GroupRecovery) error {
-	if group.IsEmpty && len(r.groups) == 0 {
-		return fmt.Errorf("no reachable node has data of group %s; name it to continue without any", group.Group)
-	}
-	names := container.ConvertSlice(r.reachableNodes, (*adminv1.NodeStatus).GetName)
-	return r.client.RecoverGroup(ctx, &adminv1.RecoverGroupRequest{Group: group.Group, Node: group.Node,
-		Generation: group.Generation, ReachableNodes: names, IsSourceNamed: r.sourceNode != ""})
-}
-
-func (r *recovery) recoverGroups(ctx context.Context) (err error) {
-	var requests errgroup.Group
-	requests.SetLimit(maxConcurrentRecoveries)
-	failures := make([]error, len(r.report.Groups))
-	for index, group := range r.report.Groups {
-		requests.Go(func() error {
-			failures[index] = r.startRecovery(ctx, group)
+		if len(admin.ListWaitingGroups(status, lost)) == 0 {
 			return nil
-		})
-	}
-	err = requests.Wait()
-	pending := map[string]*adminv1.GroupRecovery{}
-	for index, group := range r.report.Groups {
-		if failures[index] == nil {
-			pending[group.Group] = group
 		}
-		err = errors.Join(err, failures[index])
+		time.Sleep(recoveryPollInterval)
 	}
-	return errors.Join(err, r.pollNodes(ctx, func(nodes []*adminv1.NodeStatus) (isDone bool) {
-		for _, node := range nodes {
-			for _, replica := range node.Replicas {
-				if group := pending[replica.Group]; group != nil && replica.Leader == node.Name && replica.IsRecovered && !replica.IsRefusing {
-					group.IsRecovered, group.Loss = true, replica.AcceptedLoss
-					delete(pending, replica.Group)
-				}
-			}
-		}
-		return len(pending) == 0
-	}))
 }
 
-func (r *recovery) formatReport(acceptsLoss bool) string {
-	if len(r.report.Groups) == 0 {
-		return "No group needs a recovery."
+func formatRecovery(plan *adminv1.RecoverResponse) string {
+	if plan.Generation == "" {
+		return "The cluster needs no recovery."
 	}
-	rows := [][]any{{"GROUP", "STATE", "BEST REPLICA", "LOSS"}}
-	for _, group := range r.report.Groups {
-		state, source := "not serving", group.Node
-		if group.IsRecovered {
-			state = "recovered"
-		}
-		if group.IsEmpty {
-			source = "none"
-		}
-		loss := admin.DescribeLoss(group.LogTime, group.Loss)
-		if group.IsDamaged && !group.IsEmpty {
-			loss = "every replica is damaged, so records of any age may be absent or have earlier values"
-		}
-		if len(group.ConflictingNodes) > 0 {
-			source, loss = strings.Join(group.ConflictingNodes, " or "), "these replicas may have different commits; name the one to keep with --from"
-		}
-		rows = append(rows, []any{group.Group, state, source, loss})
+	rows := [][]any{{"GROUP", "SOURCE", "SECOND VOTER", "SET ASIDE ON", "LOSS"}}
+	for _, group := range plan.Groups {
+		rows = append(rows, []any{group.Group, group.Node, group.SecondNode, strings.Join(group.SetAsideNodes, ","), describeGroupLoss(group)})
 	}
-	if !acceptsLoss {
-		return formatTable(rows) + "\nNothing was changed. Start every node that still has its data, or repeat with --accept-loss."
+	table := "No group changes its members.\n"
+	if len(plan.Groups) > 0 {
+		table = formatTable(rows) + "\n"
 	}
-	return formatTable(rows) + "\nOther groups keep their parts of the lost transactions. Reconcile the records that those changed."
+	switch {
+	case plan.IsApplied && plan.MayLoseCommits:
+		return table + "The cluster continues in generation " + plan.Generation +
+			". Other groups keep their parts of the lost transactions; see status, and reconcile those records."
+	case plan.IsApplied:
+		return table + "The cluster continues in generation " + plan.Generation + "."
+	case plan.MayLoseCommits:
+		return table + "Nothing was changed. Start every node that still has its data, or repeat with --accept-loss."
+	default:
+		return table + "Nothing was changed. The plan loses no commit; repeat with --apply."
+	}
+}
+
+func describeGroupLoss(group *adminv1.GroupRecovery) string {
+	switch {
+	case !group.MayLoseCommits:
+		return "none"
+	case group.IsEmpty:
+		return "all commits are lost: no remaining node has data of the group"
+	case group.IsDamaged:
+		return "every replica is damaged, so records of any age may be absent or have earlier values"
+	default:
+		return admin.DescribeLoss(group.LogTime, group.Loss)
+	}
+}
+
+// fetchRecoveryAdvice returns the command that continues the groups which wait in status, or "" if none needs one.
+func fetchRecoveryAdvice(ctx context.Context, client *admin.Client, status *adminv1.ClusterStatus) string {
+	hasJoined := func(node *adminv1.NodeStatus) bool { return node.Instance != "" }
+	if len(admin.ListWaitingGroups(status, nil)) == 0 || !slices.ContainsFunc(status.Nodes, hasJoined) {
+		return ""
+	}
+	lost, command := container.ConvertSlice(status.UnreachableNodes, (*adminv1.UnreachableNode).GetName), "fencetx recover"
+	if len(lost) > 0 {
+		command += " --lost " + strings.Join(lost, ",")
+	}
+	switch plan, err := client.Recover(ctx, &adminv1.RecoverRequest{Lost: lost}); {
+	case err != nil:
+		return fmt.Sprintf("`%s` has no plan for the waiting groups: %v", command, err)
+	case plan.Generation == "":
+		return ""
+	case plan.MayLoseCommits:
+		return fmt.Sprintf("`%s --accept-loss` continues the waiting groups, and may lose commits", command)
+	default:
+		return fmt.Sprintf("`%s --apply` continues the waiting groups, and loses no commit", command)
+	}
 }

@@ -35,6 +35,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		status.RecoveryAdvice = fetchRecoveryAdvice(ctx, remote.newAdminClient(), status)
 		if err := PrintResult(command, status, formatClusterStatus(status)); err != nil || status.IsHealthy || !*isCheck {
 			return err
 		}
@@ -66,6 +67,9 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 	}
 	for _, problem := range status.DataProblems {
 		summary = append(summary, []any{"Data problem", problem})
+	}
+	if status.RecoveryAdvice != "" {
+		summary = append(summary, []any{"Recovery", status.RecoveryAdvice})
 	}
 	for _, node := range status.Nodes {
 		for _, description := range admin.ListDegradations(node) {

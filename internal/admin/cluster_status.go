@@ -89,7 +89,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 			result.ClockDoubtNodes = append(result.ClockDoubtNodes, node.Name)
 		}
 		for _, replica := range node.Replicas {
-			if !replica.IsRecovered && replica.Role != roleRemoved && replica.Role != roleSuperseded || len(replica.WaitingFor) > 0 {
+			if !replica.IsRecovered && replica.Role != roleRemoved && replica.Role != roleDisputed || len(replica.WaitingFor) > 0 {
 				result.RecoveringReplicas = append(result.RecoveringReplicas,
 					&adminv1.RecoveringReplica{Node: node.Name, Group: replica.Group, WaitingFor: replica.WaitingFor})
 			}

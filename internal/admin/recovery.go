@@ -16,13 +16,36 @@ import (
 // roleLearner is consensus.RoleLearner. A learner passes through a loss that a later entry accepted.
 const roleLearner = "learner"
 
-// roleSuperseded is consensus.RoleSuperseded.
-const roleSuperseded = "superseded"
+// roleDisputed is consensus.RoleDisputed.
+const roleDisputed = "disputed"
 
-// RecoverGroup starts the forced recovery of a group.
-func (c *Client) RecoverGroup(ctx context.Context, request *adminv1.RecoverGroupRequest) error {
-	_, err := callMethod(ctx, c, c.service.RecoverGroup, request)
-	return err
+// Recover returns the plan of a forced recovery, and carries it out if request allows that.
+func (c *Client) Recover(ctx context.Context, request *adminv1.RecoverRequest) (*adminv1.RecoverResponse, error) {
+	return callMethod(ctx, c, c.service.Recover, request)
+}
+
+// RunRecoveryStep runs one step of another node's Recover.
+func (c *Client) RunRecoveryStep(ctx context.Context, request *adminv1.RunRecoveryStepRequest) (*adminv1.RunRecoveryStepResponse, error) {
+	return callMethod(ctx, c, c.service.RunRecoveryStep, request)
+}
+
+// ListWaitingGroups returns the groups that have a disputed replica, or no leader that serves, outside excludedNodes.
+func ListWaitingGroups(status *adminv1.ClusterStatus, excludedNodes []string) []string {
+	groups, isServing, isDisputed := slices.Clone(status.LeaderlessGroups), map[string]bool{}, map[string]bool{}
+	for _, node := range status.Nodes {
+		for _, replica := range node.Replicas {
+			groups = append(groups, replica.Group)
+			switch {
+			case slices.Contains(excludedNodes, node.Name):
+			case replica.Role == roleDisputed:
+				isDisputed[replica.Group] = true
+			case replica.Leader == node.Name && !replica.IsRefusing:
+				isServing[replica.Group] = true
+			}
+		}
+	}
+	slices.Sort(groups)
+	return slices.DeleteFunc(slices.Compact(groups), func(group string) bool { return isServing[group] && !isDisputed[group] })
 }
 
 // DescribeLoss says which commits a log that ends at logTime lacks, according to evidence. Either may be nil.
@@ -62,11 +85,11 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 				node.UnfinishedRestore)
 		}
 		for _, replica := range node.Replicas {
-			if replica.IsConflicting {
-				bySubject[replica.Group+" "+node.Name] = fmt.Sprintf("%s refuses service, because it was recovered without its replica on %s, "+
-					"which has other commits; choose one with recover --from", replica.Group, node.Name)
+			if replica.Role == roleDisputed {
+				bySubject[replica.Group+" "+node.Name] = fmt.Sprintf("the replica of %s on %s is disputed: the group was recovered without it, "+
+					"and it may have other commits; the recover command sets it aside, or keeps it with --from %[2]s", replica.Group, node.Name)
 			}
-			if replica.Loss != nil && replica.Role != roleLearner && replica.Role != roleSuperseded {
+			if replica.Loss != nil && replica.Role != roleLearner && replica.Role != roleDisputed {
 				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
 					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))
 			}

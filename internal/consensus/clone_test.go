@@ -201,22 +201,6 @@ func TestReturningPeerUndoesDeclaration(t *testing.T) {
 	c.commitProposals(c.waitForLeader(1, 3), 1)
 }
 
-// Node 3 returns as a learner, and crashes after its handshake.
-func TestReturningPeerUndoesForcedRecovery(t *testing.T) {
-	c := newSettledCluster(t, Config{})
-	c.isolateNode(3)
-	c.crashNode(2)
-	c.restartNode(1, nil)
-	c.getNode(1).host.ForceRecovery(1)
-	c.waitForLeader(1)
-	c.changeMember(1, 3, learner)
-	c.healLinks()
-	c.waitUntil("node 3 names the first process", func() bool { return c.getNode(1).host.peersByID[3].isConnected() })
-	c.crashNode(3)
-	requireEqual(t, "error of checkLeaderIsKnown", c.checkLeaderIsKnown(), nil)
-	c.commitProposals(c.waitForLeader(1), 1)
-}
-
 // electsDeclaredCopy declares a current copy of node 3's disk. The original then commits with node 1 while the copy is paused.
 func (c *testCluster) electsDeclaredCopy(meetsPeerFirst bool) bool {
 	original := c.getNode(3)

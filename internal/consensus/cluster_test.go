@@ -52,6 +52,7 @@ func (p packet) hasType(messageType raftpb.MessageType) bool {
 }
 
 type testNode struct {
+	plan map[ident.GroupID]PlannedGroup
 	id   ident.NodeID
 	disk *memdisk.Disk
 	// host is nil while the node is down.
@@ -122,7 +123,7 @@ func (c *testCluster) getStatus(id ident.NodeID) GroupStatus {
 func (c *testCluster) startNode(id ident.NodeID) {
 	node, config := c.getNode(id), c.config
 	config.Self, config.Log, config.Store = id, node.disk.GetLog(), node.disk.GetStore()
-	config.SetAside = node.disk
+	config.SetAside, config.Plan = node.disk, node.plan
 	config.Random = rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config.Send = func(to ident.NodeID, payload []byte, isUrgent bool) {
 		c.traceHash = crc32.Update(c.traceHash+uint32(c.now), crc32.IEEETable, payload)

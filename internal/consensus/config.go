@@ -27,6 +27,8 @@ type Config struct {
 	Store  storage.Store
 	// SetAside receives each replica that leaves its group with entries which the group may lack.
 	SetAside storage.Archive
+	// Plan has the groups that forced recoveries have changed.
+	Plan map[ident.GroupID]PlannedGroup
 	// OpenMachine creates the state machine of a replica that starts. waitForApply is nil unless Machine.Apply only
 	// queues its entry. It then returns once the queued entries are applied, with their error.
 	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)
@@ -34,12 +36,6 @@ type Config struct {
 	CloseMachine func(group ident.GroupID)
 	// IsMachineLeading, unless nil, is false while a machine refuses to serve after BecomeLeader.
 	IsMachineLeading func(group ident.GroupID) bool
-	// IsServedEntry, unless nil, is false for a proposal of a machine that refuses to serve.
-	IsServedEntry func(data []byte) bool
-	// Clock may be nil. A forced recovery then gives up the entries that follow it too.
-	Clock Clock
-	// GetPeerWallTime, unless nil, returns the wall clock reading in the last frame of a node, or 0, and that frame's round trip.
-	GetPeerWallTime func(node ident.NodeID) (reading, roundTrip time.Duration)
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again

@@ -30,7 +30,7 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 		e.isDemotionUnchecked = false
 		h.markUnsettled(e)
 	}
-	if e == nil || !e.isGenerationUnknown && !e.isConflicting() && (e.descriptor.HasMember(h.config.Self) || !h.awaitsLoggedDescriptor(e)) {
+	if e == nil || !e.isGenerationUnknown && (e.descriptor.HasMember(h.config.Self) || !h.awaitsLoggedDescriptor(e)) {
 		return
 	}
 	e.confirmation.authority = authority
@@ -46,57 +46,26 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 func (h *Host) RequestDescriptor(peer ident.NodeID, id ident.GroupID) { h.requestDescriptor(peer, id) }
 
 func (e *directoryEntry) awaitsDemotionCheck() bool {
-	return e.isDemotionUnchecked && e.superseded == nil
+	return e.isDemotionUnchecked && e.disputed == nil
 }
 
-// queryVoters serves a replica that waits for its deletion. The answers have the age of a recovery, without the delay
-// of a third node, and the leader's causes a ConfirmDescriptor.
+// queryVoters serves a replica that waits for its deletion. The leader's answer causes a ConfirmDescriptor.
 func (g *group) queryVoters() {
 	h, e := g.host, g.directoryEntry
-	needsAge := g.needsRecoveryTime() || e.isRecoveryTimeUncertain() && !g.isSuperseded()
-	isWaiting := needsAge || e.awaitsDemotionCheck() && !g.isMember()
+	isWaiting := e.awaitsDemotionCheck() && !g.isMember()
 	if !isWaiting || h.now < e.confirmation.nextQueryAt {
 		return
 	}
 	e.confirmation.nextQueryAt = h.now + h.config.ElectionTimeout
 	for _, voter := range g.descriptor.Voters {
 		if voter != h.config.Self {
-			if p := h.peersByID[voter]; needsAge && p != nil {
-				h.requestEcho(p)
-			}
 			h.requestDescriptor(voter, g.id)
-			if needsAge {
-				h.requestRecoveryAge(voter, e)
-			}
 		}
 	}
-	if g.needsRecoveryTime() && e.superseded.inconclusiveQueryCount > 0 {
-		g.queryNonVoters()
-	}
-}
-
-// queryNonVoters requests the age of the recovery from a source that has left the group.
-func (g *group) queryNonVoters() {
-	h := g.host
-	for _, id := range h.gossip.pullPeers {
-		if !g.descriptor.HasVoter(id) {
-			h.requestRecoveryAge(id, g.directoryEntry)
-		}
-	}
-}
-
-// IsDescriptorConfirmed reports whether the authority of a known group has just sent the node's descriptor.
-func (h *Host) IsDescriptorConfirmed(id ident.GroupID) bool {
-	return h.now < h.directory.findEntry(id).confirmation.confirmedUntil
 }
 
 // recordConfirmation requires that the node from has sent the descriptor of e.
 func (h *Host) recordConfirmation(e *directoryEntry, from ident.NodeID) {
-	if g := h.groupsByID[e.id]; g != nil {
-		if m := g.findMember(uint64(from)); m != nil {
-			m.confirmContact()
-		}
-	}
 	if from != e.confirmation.authority {
 		return
 	}

@@ -168,17 +168,27 @@ func (g *group) handleReadError(action string, err error) {
 	}
 }
 
-// checkDamage runs at startup and in each tick.
-func (h *Host) checkDamage() {
+func (h *Host) markDamagedCheckpoints() storage.DamageList {
 	damage := h.config.Store.GetIntegrity().Damage
 	for _, g := range h.groups {
 		if err := g.readError.Swap(nil); err != nil {
 			g.markCheckpointDamaged(*err)
 		}
+		if len(damage) == 0 {
+			continue
+		}
+		if err := damage.CheckRange(GetKeyRange(g.id)); err != nil {
+			g.markCheckpointDamaged(err)
+		}
+	}
+	return damage
+}
+
+// checkDamage runs at startup and in each tick.
+func (h *Host) checkDamage() {
+	damage := h.markDamagedCheckpoints()
+	for _, g := range h.groups {
 		if len(damage) > 0 {
-			if err := damage.CheckRange(GetKeyRange(g.id)); err != nil {
-				g.markCheckpointDamaged(err)
-			}
 			damage = damage.SubtractRanges(GetKeyRange(g.id))
 		}
 		g.advanceLogRepair()
@@ -248,7 +258,7 @@ func (g *group) completeRepair() {
 	g.saveDamage(replicaDamage{log: g.directoryEntry.damage.log})
 }
 
-// startSalvage makes a damaged replica usable with whatever it can read, and then calls ForceRecovery.
+// startSalvage makes a damaged replica usable with whatever it can read, and then adopts the descriptor of the plan.
 func (g *group) startSalvage() {
 	g.salvageTicket = g.host.config.Store.Commit(storage.Batch{SalvageRanges: []storage.KeyRange{GetKeyRange(g.id)}})
 }
@@ -265,7 +275,7 @@ func (g *group) advanceSalvage() {
 		g.salvageCheckpoint()
 	}
 	if !g.isCheckpointDamaged() {
-		h.ForceRecovery(g.id, g.directoryEntry.replacedGenerations...)
+		h.adoptPlannedDescriptor(g.directoryEntry)
 	}
 }
 

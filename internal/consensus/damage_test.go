@@ -334,11 +334,11 @@ func TestForcedRecoverySalvagesADamagedReplica(t *testing.T) {
 		c.restartDamaged(node.id, damageCheckpoint)
 	}
 	c.requireNoLeaderFor(2 * time.Second)
-	c.getNode(2).host.ForceRecovery(1)
+	c.restartWithPlan(2, 3)
 	c.waitForLeader(2)
 	requireEqual(t, "applied proposals", c.getMachine(2).appliedCount, 3)
 	c.restartNode(2, nil)
-	c.commitProposals(c.waitForLeader(2), 1)
+	c.commitProposals(c.waitForLeader(2, 3), 1)
 }
 
 func TestDamagedDirectoryIsRewritten(t *testing.T) {
@@ -354,14 +354,11 @@ func TestDamagedDirectoryKeepsTheReplicaOfAForcedRecovery(t *testing.T) {
 	c.runLoad(2 * time.Second)
 	c.crashNode(1)
 	c.crashNode(3)
-	c.getNode(2).host.ForceRecovery(1)
+	c.restartWithPlan(2, 3)
 	c.commitProposals(c.waitForLeader(2), 1)
 	forced := *c.getNode(2).host.GetDescriptor(1)
 	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageRange(storage.GetPointRange(getDirectoryKey(1))) })
 	c.getNode(2).host.SetDescriptor(1, forced)
-	// A sole voter needs the answers of its placement.
-	c.restartNode(1, memdisk.New())
-	c.restartNode(3, memdisk.New())
 	c.waitForLeader(2)
 	requireEqual(t, "applied proposals", c.getMachine(2).appliedCount, len(c.histories[0].proposals))
 }

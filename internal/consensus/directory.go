@@ -1,11 +1,9 @@
 package consensus
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -15,9 +13,9 @@ import (
 )
 
 // The store key of a directory entry is directoryKeyPrefix and the group, in 4 big-endian bytes. Its value is
-// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown; forcedAt may follow. The entry of a
-// superseded replica has the replica's own descriptor there, and ends with the group's and isConflicting. An earlier
-// release ignores those, and so never runs the replica in another generation.
+// directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown.
+// The entry of a disputed replica has the replica's own descriptor there, and continues with an unused integer, the
+// group's descriptor and the negation of isSuperseded.
 const (
 	directoryKeyPrefix = 'd'
 	directoryVersion   = 1
@@ -31,9 +29,7 @@ type directory struct {
 	// changed has the entries that the next tick stores and announces, and unsettled those whose replica it may
 	// have to start or delete.
 	changed, unsettled []*directoryEntry
-	// forced has the entries with a pending ForceRecovery.
-	forced   []*directoryEntry
-	revision uint64
+	revision           uint64
 }
 
 type directoryEntry struct {
@@ -49,8 +45,10 @@ type directoryEntry struct {
 	// ConfirmDescriptor ends that. It is not stored, so a restart sets it again.
 	isDemotionUnchecked bool
 	confirmation        confirmation
-	// superseded is nil unless the replica belongs to another generation than descriptor.
-	superseded *supersession
+	// disputed is nil unless the replica belongs to another Generation than descriptor. It is the replica's own descriptor.
+	disputed *topology.Descriptor
+	// isSuperseded reports a stored disputed replica that a forced recovery has already given up.
+	isSuperseded bool
 	// wasStored reports that the entry was read from the store, and readError is the damage that prevented that.
 	wasStored bool
 	readError error
@@ -58,22 +56,6 @@ type directoryEntry struct {
 	ticket storage.Ticket
 	// resetPosition is the log record that precedes a replica which is about to start, or 0.
 	resetPosition storage.Position
-	// forced, unless nil, is the descriptor of a ForceRecovery that is not durable yet.
-	forced *topology.Descriptor
-	// forcedAt is the time of the last forced recovery on this node's wall clock, or 0 if it is unknown.
-	forcedAt time.Duration
-	// minForcedAt is a lower bound of that time, or 0. No message delay raises it. It is the one that is stored.
-	minForcedAt time.Duration
-	// replacedGenerations has the arguments of the last ForceRecovery.
-	replacedGenerations []uint64
-	// isForcedHere reports that this process has forced the generation of descriptor, from the present replica.
-	isForcedHere bool
-	// forcedGeneration is the last generation that this process has forced, or 0. The deletion of the replica keeps it.
-	forcedGeneration uint64
-	// allowsSingleCopy and hasSecondNode are the arguments of SetSingleCopy.
-	allowsSingleCopy, hasSecondNode bool
-	// sourceLog is that of the latest generation for which the node knows one.
-	sourceLog sourceLog
 }
 
 func getDirectoryKey(id ident.GroupID) []byte {
@@ -83,16 +65,14 @@ func getDirectoryKey(id ident.GroupID) []byte {
 func (e *directoryEntry) encodeWrite() storage.Write {
 	w := wire.Writer{Data: []byte{directoryVersion}}
 	w.PutBool(e.hasReplica)
-	topology.PutDescriptor(&w, cmp.Or(e.forced, e.getReplicaDescriptor()))
+	topology.PutDescriptor(&w, e.getReplicaDescriptor())
 	w.PutString(e.damage.checkpoint)
 	w.PutString(e.damage.log)
-	w.PutBool(e.isGenerationUnknown && e.forced == nil)
-	if e.minForcedAt != 0 || e.superseded != nil {
-		w.PutInt(int64(e.minForcedAt))
-	}
-	if e.superseded != nil && e.forced == nil {
+	w.PutBool(e.isGenerationUnknown)
+	if e.disputed != nil {
+		w.PutInt(0)
 		topology.PutDescriptor(&w, &e.descriptor)
-		w.PutBool(e.superseded.isConflicting)
+		w.PutBool(!e.isSuperseded)
 	}
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
@@ -107,12 +87,11 @@ func (e *directoryEntry) decodeValue(value []byte) error {
 	e.damage = replicaDamage{checkpoint: r.GetString(), log: r.GetString()}
 	e.isGenerationUnknown = r.GetBool()
 	if r.HasMore() {
-		e.forcedAt = time.Duration(r.GetInt())
-		e.minForcedAt = e.forcedAt
+		r.GetInt()
 	}
 	if r.HasMore() {
-		e.superseded = &supersession{descriptor: stored}
-		stored, e.superseded.isConflicting = topology.GetDescriptor(r), r.GetBool()
+		e.disputed = new(stored)
+		stored, e.isSuperseded = topology.GetDescriptor(r), !r.GetBool()
 	}
 	if r.Err == nil && stored.GetVersion() > e.descriptor.GetVersion() {
 		e.descriptor = stored
@@ -159,11 +138,11 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 		e = h.directory.addEntry(id, next)
 		h.loadLateGroup(e)
 		next = e.descriptor
-	case next.GetVersion() <= e.descriptor.GetVersion() || e.forced != nil:
+	case next.GetVersion() <= e.descriptor.GetVersion() || h.isSalvaging(e):
 		return
 	default:
 		if e.hasReplica && e.descriptor.HasVoter(h.config.Self) && !next.HasVoter(h.config.Self) {
-			e.isDemotionUnchecked = h.config.ChecksDemotions && g != nil && g.appendedAt != 0
+			e.isDemotionUnchecked = h.config.ChecksDemotions && g != nil && g.hasEntries()
 		}
 		h.classifyReplica(e, &next)
 		if g != nil && g.leader == h.config.Self {
@@ -176,7 +155,6 @@ func (h *Host) SetDescriptor(id ident.GroupID, next topology.Descriptor) {
 
 func (h *Host) adoptDescriptor(e *directoryEntry, next topology.Descriptor) {
 	e.descriptor = next
-	e.allowsSingleCopy = e.allowsSingleCopy && e.isForcedHere && len(next.Voters) == 1
 	h.directory.revision++
 	h.directory.changed = append(h.directory.changed, e)
 	if e.hasReplica || next.HasMember(h.config.Self) {
@@ -197,7 +175,7 @@ func (h *Host) saveEntry(e *directoryEntry, deleteRanges ...storage.KeyRange) {
 func (h *Host) needsReplica(e *directoryEntry) bool {
 	d := &e.descriptor
 	return d.HasMember(h.config.Self) || e.hasReplica && (len(d.Voters) < len(d.Placement) || e.isGenerationUnknown ||
-		e.mayHaveNeededCommits() || e.awaitsDemotionCheck() || h.awaitsLoggedDescriptor(e) || h.isRecoveryPending(e))
+		e.disputed != nil || e.awaitsDemotionCheck() || h.awaitsLoggedDescriptor(e) || h.isSalvaging(e))
 }
 
 // awaitsLoggedDescriptor keeps a replica with entries in epoch 0. The topology records voters without their generation,
@@ -229,12 +207,11 @@ func (h *Host) HasUnsettledReplica() bool {
 // HasUnstartedVoter reports that the node is a voter of a group, and that GetStatus does not list it as one yet.
 func (h *Host) HasUnstartedVoter() bool {
 	return slices.ContainsFunc(h.directory.unsettled, func(e *directoryEntry) bool { return e.descriptor.HasVoter(h.config.Self) }) ||
-		slices.ContainsFunc(h.groups, func(g *group) bool { return g.isSuperseded() && g.descriptor.HasVoter(h.config.Self) })
+		slices.ContainsFunc(h.groups, func(g *group) bool { return g.isDetachedFromGroup() && g.descriptor.HasVoter(h.config.Self) })
 }
 
 func (h *Host) advanceDirectory() {
 	d := &h.directory
-	h.adoptForcedDescriptors()
 	for _, e := range d.unsettled {
 		switch {
 		case h.isEntrySettled(e):
@@ -285,7 +262,7 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
 	e.hasReplica = false
-	e.damage, e.isGenerationUnknown, e.superseded, e.isForcedHere = replicaDamage{}, false, nil, false
+	e.damage, e.isGenerationUnknown, e.disputed, e.isSuperseded = replicaDamage{}, false, nil, false
 	h.saveEntry(e, GetKeyRange(e.id))
 	h.deletionTicket = e.ticket
 }

@@ -58,7 +58,7 @@ func (h *Host) ListDivergedGroups() []ident.GroupID { return slices.Clone(h.dive
 // nothing while an operator recovers the group from that replica.
 func (h *Host) DiscardReplica(group ident.GroupID) {
 	g := h.groupsByID[group]
-	if !h.isRecoveryPending(g.directoryEntry) {
+	if !h.isSalvaging(g.directoryEntry) {
 		h.setAsideReplica(g.directoryEntry)
 		h.markUnsettled(g.directoryEntry)
 	}

@@ -59,74 +59,25 @@ func (h *Host) publishChanges() {
 }
 
 func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
-	h.sendSourceLogs(to, entries)
-	kind := kindDescriptors
-	if slices.ContainsFunc(entries, func(e *directoryEntry) bool { return e.forcedAt != 0 }) {
-		kind = kindDatedDescriptors
-	}
-	h.followClockStep()
-	w := h.beginPayload(kind)
+	w := h.beginPayload(kindDescriptors)
 	for _, e := range entries {
 		w.PutUint32(uint32(e.id))
 		topology.PutDescriptor(w, &e.descriptor)
-		if kind != kindDescriptors {
-			w.PutBool(e.forcedAt != 0)
-		}
-		if kind != kindDescriptors && e.forcedAt != 0 {
-			w.PutInt(int64(h.getWallTime() - e.forcedAt))
-		}
 	}
 	h.config.Send(to, w.Data, false)
 }
 
-func (h *Host) handleDescriptors(from ident.NodeID, kind messageKind, r *wire.Reader) {
-	h.followClockStep()
+func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
-		var forcedAt time.Duration
-		if kind != kindDescriptors && r.GetBool() {
-			// A backward step of the sender's clock makes the age negative.
-			if age := time.Duration(r.GetInt()); age >= -clockTolerance {
-				forcedAt = h.getWallTime() - age
-			}
-		}
 		e := h.directory.findEntry(id)
 		if r.Err != nil || e == nil {
 			continue
 		}
-		if descriptor.Generation > e.descriptor.Generation && e.forced == nil {
-			e.forcedAt, e.minForcedAt = forcedAt, 0
-		}
 		h.SetDescriptor(id, descriptor)
-		e.recordSource(&descriptor)
-		h.releaseContainedReplica(e)
-		if descriptor.Generation == e.descriptor.Generation && e.descriptor.HasVoter(from) && e.forced == nil {
-			h.handleRecoveryTime(from, e, forcedAt, 0)
-		}
 		if descriptor.GetVersion() == e.descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
 		}
-		if g := h.groupsByID[id]; g != nil {
-			g.recordDescriptorSender(from)
-			if slices.Contains(g.listUnansweredPeers(), from) {
-				g.recovery.answeredPeers = append(g.recovery.answeredPeers, from)
-			}
-		}
-	}
-}
-
-// handleRecoveryTime takes a voter's time of the last forced recovery, or 0. A delay only makes such a time later.
-// minForcedAt is a lower bound of it, or 0.
-func (h *Host) handleRecoveryTime(voter ident.NodeID, e *directoryEntry, forcedAt, minForcedAt time.Duration) {
-	if minForcedAt != 0 && e.superseded != nil {
-		minForcedAt = min(h.subtractClockGain(voter, minForcedAt), h.subtractOutageGain(voter, minForcedAt))
-	}
-	if forcedAt != 0 && (e.forcedAt == 0 || forcedAt < e.forcedAt-clockTolerance) {
-		e.forcedAt = forcedAt
-	}
-	h.setMinForcedAt(e, min(max(e.minForcedAt, minForcedAt), e.forcedAt))
-	if g := h.groupsByID[e.id]; g != nil {
-		g.resolveSupersession()
 	}
 }
 

@@ -64,17 +64,6 @@ type group struct {
 	durableIndex uint64
 	// isServing holds between Machine.BecomeLeader and Machine.StepDown.
 	isServing bool
-	// servedAt is the last time at which the machine led, unless the process has paused since.
-	servedAt time.Duration
-	provenance
-	// hasUnloggedDate reports that the last record lacks appendedAt.
-	hasUnloggedDate bool
-	// descriptorSenders has the nodes that have sent a descriptor of the group while hasReplayedDate held.
-	descriptorSenders []ident.NodeID
-	// lastAppend is the contact with which the replica last accepted an append.
-	lastAppend leaderContact
-	resumption resumption
-	dateRecord dateRecord
 	// divergentTerm is the last term whose leader lacked a committed entry of this replica, or 0.
 	divergentTerm uint64
 
@@ -113,7 +102,6 @@ type member struct {
 	report     positionReport
 	reportedAt time.Duration
 	digest     digest
-	contact    leaderContact
 	memberAdmission
 	follower
 }
@@ -121,9 +109,8 @@ type member struct {
 func (m *member) getRaftID() uint64 { return uint64(m.peer.id) }
 
 func newGroup(h *Host, e *directoryEntry) *group {
-	g := &group{host: h, id: e.id, directoryEntry: e, servedAt: distantPast, logger: h.config.Logger.With("group", e.id)}
+	g := &group{host: h, id: e.id, directoryEntry: e, logger: h.config.Logger.With("group", e.id)}
 	g.machine, g.waitForApply = h.config.OpenMachine(e.id)
-	g.isRecoverySource = e.isForcedHere
 	g.setDescriptor(e.descriptor)
 	return g
 }
@@ -148,7 +135,7 @@ func (g *group) reportFailure(action string, err error) {
 
 // startNode joins Raft as a follower without a leader.
 func (g *group) startNode() {
-	if g.isSuperseded() {
+	if g.isDetachedFromGroup() {
 		return
 	}
 	node, err := raft.NewRawNode(&raft.Config{
@@ -199,11 +186,7 @@ func (g *group) runTimers() {
 		g.advanceRecovery()
 	}
 	g.advanceAdmission()
-	if g.isSuperseded() && g.descriptor.HasMember(g.host.config.Self) {
-		g.requestDueReports()
-	}
 	g.queryVoters()
-	g.logChangedDate()
 	g.expireInboundSnapshot()
 	switch {
 	case g.node == nil:
@@ -228,10 +211,8 @@ func (g *group) processReady() {
 		}
 		// A commit index alone is not written: the next record carries it, or a leader repeats it.
 		if len(ready.Entries) > 0 || g.term != previousTerm {
-			g.dateEntries(ready.Entries)
 			g.writeRecord(ready.Entries)
 		}
-		g.dateResumedEntries()
 		if ready.SoftState != nil {
 			g.setState(ready.RaftState, ident.NodeID(ready.Lead))
 		}
@@ -271,7 +252,7 @@ func (g *group) setState(state raft.StateType, leader ident.NodeID) {
 func (g *group) applyCommitted() {
 	for g.appliedIndex < g.commitIndex && g.host.err == nil && !g.isCheckpointDamaged() {
 		entry := g.log.getEntry(g.appliedIndex + 1)
-		if g.mustPostponeEntry(entry.Data) || g.awaitsDurableDate() {
+		if g.mustPostponeEntry(entry.Data) {
 			return
 		}
 		g.appliedIndex++

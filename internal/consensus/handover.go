@@ -185,3 +185,13 @@ func (g *group) advanceHandover() {
 	g.deliverMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(state.target.getRaftID()), Term: new(g.term)})
 	g.resignLeadership()
 }
+
+// RaiseTerm makes the leader of a group resign, and campaign in a term above term.
+func (h *Host) RaiseTerm(id ident.GroupID, term uint64) {
+	g := h.groupsByID[id]
+	if g == nil || !g.isServing || g.term >= term {
+		return
+	}
+	g.raiseTerm(term)
+	g.skipElectionTimeout()
+}

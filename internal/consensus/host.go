@@ -39,16 +39,9 @@ type Host struct {
 	incarnations incarnationLog
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
-	// activeAt is the last result of detectPause. When now reaches quorumCheckedAt, each leader has heard a quorum since the last pause.
-	activeAt, quorumCheckedAt time.Duration
-	// hasChangedSourceLogs holds from a change of a sourceLog until PutSourceLogs.
-	hasChangedSourceLogs bool
-	// wallOffset is the difference of the wall and monotonic clocks for which the node's dates are valid.
-	wallOffset    time.Duration
-	offsets       clockOffsets
-	nodeRecord    nodeRecord
-	wal           sharedLog
-	durableTicket storage.Ticket
+	nodeRecord      nodeRecord
+	wal             sharedLog
+	durableTicket   storage.Ticket
 	// deletionTicket is the last batch that deleted a replica. Until it is durable, a restart needs that replica's log.
 	deletionTicket storage.Ticket
 	// damageTicket is the last batch that recorded or removed damage.
@@ -82,9 +75,7 @@ func NewHost(config Config) (*Host, error) {
 		logDamage:  config.Log.GetDamage(),
 	}
 	h.incarnations.table = incarnation.Table{}
-	h.incarnation, h.wallOffset = h.generateNonce(), h.getWallOffset()
-	h.activeAt = h.getMonotonicTime()
-	h.offsets.startedAt = h.activeAt
+	h.incarnation = h.generateNonce()
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
 	}
@@ -105,12 +96,8 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 	switch kind := messageKind(reader.GetByte()); kind {
 	case kindHello:
 		h.handleHello(h.peersByID[from], &reader)
-	case kindDescriptors, kindDatedDescriptors:
-		h.handleDescriptors(from, kind, &reader)
-	case kindAgeRequest, kindAgeAnswer:
-		h.handleAgeMessage(from, kind, &reader)
-	case kindSourceLogs:
-		h.ReadSourceLogs(&reader)
+	case kindDescriptors:
+		h.handleDescriptors(from, &reader)
 	case kindDescriptorRequest:
 		h.handleDescriptorRequest(from, &reader)
 	case kindDirectoryDigests:
@@ -185,8 +172,6 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	isTick := h.now >= h.nextTickAt
 	if isTick {
 		h.nextTickAt = h.now + h.config.HeartbeatInterval/ticksPerHeartbeat
-		h.detectPause()
-		h.followClockStep()
 		h.checkDamage()
 		h.advanceDirectory()
 		h.advanceDigests()

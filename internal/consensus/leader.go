@@ -26,8 +26,6 @@ type follower struct {
 	// isProbeAllowed lets one empty append pass after a heartbeat response.
 	isProbeAllowed               bool
 	sentAt, heartbeatAt, heardAt time.Duration
-	// minAnsweredAt is a monotonic time that precedes the member's last response in this term, or 0.
-	minAnsweredAt time.Duration
 	// The member last reached targetIndex, the leader's last index at the previous such time, at caughtUpAt.
 	targetIndex uint64
 	caughtUpAt  time.Duration
@@ -127,9 +125,6 @@ func (g *group) isReachable(m *member) bool {
 }
 
 func (g *group) runLeaderTimers() {
-	if g.isMachineLeading() && g.host.now >= g.host.quorumCheckedAt {
-		g.servedAt = g.host.now
-	}
 	g.refreshProgress()
 	reachableCount := 0
 	for _, m := range g.members {

@@ -68,6 +68,10 @@ func (h *Host) loadReplicas() error {
 		h.claimRecords(h.directory.findEntry(config.ID))
 	}
 	h.restoreReplicas(h.groups...)
+	h.markDamagedCheckpoints()
+	for _, config := range h.config.Groups {
+		h.applyPlan(h.directory.findEntry(config.ID))
+	}
 	return nil
 }
 
@@ -80,12 +84,13 @@ func (h *Host) loadLateGroup(e *directoryEntry) {
 	h.claimRecords(e)
 	if g := h.groupsByID[e.id]; g != nil {
 		h.restoreReplicas(g)
+		h.markDamagedCheckpoints()
 	}
+	h.applyPlan(e)
 }
 
 func (h *Host) restoreReplicas(groups ...*group) {
 	h.checkReplayedLogs(groups)
-	h.checkStoredDates(groups)
 	for _, g := range groups {
 		g.loadCheckpoint()
 		g.adoptLoggedDescriptors()

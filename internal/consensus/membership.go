@@ -23,10 +23,12 @@ const descriptorEntryTag = 0xFF
 
 func isDescriptorEntry(data []byte) bool { return len(data) > 0 && data[0] == descriptorEntryTag }
 
-func (g *group) isVoter() bool { return !g.isSuperseded() && g.descriptor.HasVoter(g.host.config.Self) }
+func (g *group) isVoter() bool {
+	return !g.isDetachedFromGroup() && g.descriptor.HasVoter(g.host.config.Self)
+}
 
 func (g *group) isMember() bool {
-	return !g.isSuperseded() && g.descriptor.HasMember(g.host.config.Self)
+	return !g.isDetachedFromGroup() && g.descriptor.HasMember(g.host.config.Self)
 }
 
 // adoptLoggedDescriptors does not wait for the machine to apply the entries before a descriptor.
@@ -41,7 +43,7 @@ func (g *group) adoptLoggedDescriptors() {
 		next := topology.GetDescriptor(&r)
 		if r.Err != nil {
 			g.logger.Error("a committed descriptor is malformed", "index", g.scannedIndex)
-		} else if next.GetVersion() > g.descriptor.GetVersion() && !g.isSuperseded() {
+		} else if next.GetVersion() > g.descriptor.GetVersion() && !g.isDetachedFromGroup() {
 			g.host.adoptDescriptor(g.directoryEntry, next)
 		}
 	}

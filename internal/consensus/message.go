@@ -33,21 +33,11 @@ const (
 	kindProbeAnswer
 	kindPlacementRequest
 	kindDigest
-	// kindDatedDescriptors is kindDescriptors with the age of each forced recovery.
-	kindDatedDescriptors
 	// kindIncarnations answers a message of a process that the sender's vector does not name.
 	kindIncarnations
 	// kindDescriptorVersion has only the header of a group's message.
 	kindDescriptorVersion
-	// kindAgeRequest and kindAgeAnswer bound the age of a forced recovery. They start with the header of group 0.
-	kindAgeRequest
-	kindAgeAnswer
-	// kindSourceLogs has the sourceLog of recovered groups.
-	kindSourceLogs
 )
-
-// emptyHeaderBytes is the length of a tag, a group ID and a descriptor version that are all 0.
-const emptyHeaderBytes = 10
 
 type raftFlags byte
 

@@ -29,8 +29,6 @@ type recovery struct {
 	finalPosition storage.Position
 	// copied is the last entry that the replica has copied from a learner.
 	copied entryID
-	// answeredPeers has the nodes that have sent a sole voter no later descriptor than its own.
-	answeredPeers []ident.NodeID
 	// uninformedMembers lacked the replica's ID when an operator declared its disk current.
 	uninformedMembers []*member
 }
@@ -102,6 +100,9 @@ func (g *group) mayVoteFor(last entryID) bool {
 	if g.recovery.isComplete {
 		return true
 	}
+	if !last.isAtLeast(convertPosition(g.descriptor.MinLog)) {
+		return false
+	}
 	for _, m := range g.members {
 		if !last.isAtLeast(m.report.last) {
 			return false
@@ -131,7 +132,7 @@ func (g *group) advanceRecovery() {
 		// After a crash, a new record would make a damaged log look complete.
 		return
 	}
-	hasAllReports := !g.isUnconfirmedSoleVoter() && g.hasRequiredReports()
+	hasAllReports := !g.descriptor.HasSoleVoter() && g.hasRequiredReports()
 	// Reports stay fixed while a leader is known, so that the replica can reach them under load.
 	if g.leader == 0 || !hasAllReports {
 		g.requestDueReports()
@@ -160,9 +161,6 @@ func (g *group) requestDueReports() {
 	for _, m := range g.members {
 		g.requestReport(m)
 	}
-	for _, peer := range g.listUnansweredPeers() {
-		h.requestDescriptor(peer, g.id)
-	}
 	g.requestLogCopy()
 }
 
@@ -176,6 +174,7 @@ func (g *group) joinRaft() {
 		return
 	}
 	g.recovery.hasJoined = true
+	g.term = max(g.term, g.descriptor.MinTerm)
 	for _, m := range g.members {
 		g.term = max(g.term, m.report.term)
 	}

@@ -17,8 +17,7 @@ type deferredMessage struct {
 }
 
 func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
-	if g.isSuperseded() {
-		g.handleSupersededMessage(kind, r)
+	if g.isDetachedFromGroup() {
 		return
 	}
 	switch kind {
@@ -58,15 +57,10 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		g.host.wal.isUrgent = g.host.wal.isUrgent || m.isAckUrgent
 		g.recordLeaderContact(message.GetTerm())
 		g.detectDivergence(message)
-		isDelayed := !g.checkLeaderContact(m, message)
 		if message.GetTerm() == g.divergentTerm {
 			return
 		}
-		if isDelayed {
-			return
-		}
 	case raftpb.MsgHeartbeat:
-		g.checkLeaderContact(m, message)
 		if message.GetCommit() > g.log.getLastIndex() {
 			return
 		}
@@ -77,7 +71,6 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 		}
 		if message.GetTerm() == g.term {
 			m.heardAt, m.peer.answeredAt = g.host.now, g.host.now
-			m.minAnsweredAt = g.host.activeAt
 		}
 		if message.GetTerm() == g.term && messageType == raftpb.MsgHeartbeatResp {
 			// The library may answer each response with a full append, and a resumed follower sends one for

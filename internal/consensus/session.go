@@ -23,7 +23,6 @@ type peer struct {
 	nextHelloAt time.Duration
 	// answeredAt is the time of the last response to an append or a heartbeat.
 	answeredAt time.Duration
-	echo       echo
 }
 
 func (p *peer) isConnected() bool { return p.incarnation != 0 }
@@ -95,7 +94,6 @@ func (h *Host) handleHello(p *peer, r *wire.Reader) {
 	if r.GetFixed() != incarnation+challenge+acceptedIncarnation+echoedChallenge {
 		return
 	}
-	p.echo.handleAnswer(echoedChallenge)
 	if incarnation != p.incarnation && echoedChallenge == p.challenge {
 		for _, g := range h.groups {
 			if m := g.findMember(uint64(p.id)); m != nil {

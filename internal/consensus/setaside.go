@@ -19,7 +19,7 @@ const (
 // setAsideReplica is deleteReplica for a replica that may have the only copy of an entry. It first stores a durable
 // copy in Config.SetAside, and stops the node if it cannot.
 func (h *Host) setAsideReplica(e *directoryEntry) {
-	if g := h.groupsByID[e.id]; g != nil && (g.log.getLastIndex() > 0 || g.detached != nil || g.isCheckpointDamaged()) {
+	if g := h.groupsByID[e.id]; g != nil && g.hasEntries() {
 		last := g.log.getLastID()
 		replica := storage.SetAsideReplica{Group: g.id, Term: last.term, Index: last.index}
 		if err := h.config.SetAside.AddReplica(replica, g.copyReplica); err != nil {
@@ -29,6 +29,10 @@ func (h *Host) setAsideReplica(e *directoryEntry) {
 		g.logger.Warn("set the replica aside, because it may have entries that its group lacks", "index", last.index)
 	}
 	h.deleteReplica(e)
+}
+
+func (g *group) hasEntries() bool {
+	return g.log.getLastIndex() > 0 || g.detached != nil || g.isCheckpointDamaged()
 }
 
 func (g *group) copyReplica(write func([]storage.Write) error) error {

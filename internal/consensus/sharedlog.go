@@ -13,18 +13,9 @@ import (
 )
 
 // A record is recordVersion, the group ID, the term, the commit index, the ID of the entry that
-// precedes its entries, the entries, the provenance, and the byte 1 if the log is damaged. Every suffix of the log can
+// precedes its entries, the entries, two unused fields, and the byte 1 if the log is damaged. Every suffix of the log can
 // therefore be replayed.
 const recordVersion = 1
-
-// provenance is the end of a record, which a binary without cluster version 6 ignores and omits.
-type provenance struct {
-	// appendedAt is the wall time at which the replica last appended an entry of a leader that served, or 0.
-	// A record has it in milliseconds.
-	appendedAt time.Duration
-	// isRecoverySource reports that an operator has forced the replica's generation from it.
-	isRecoverySource bool
-}
 
 // sharedLog tracks the write-ahead log of all groups.
 type sharedLog struct {
@@ -62,8 +53,8 @@ func (l *sharedLog) appendRecord(g *group, previous entryID, entries []*raftpb.E
 		l.appendedBytes += int64(len(entry.Data))
 	}
 	start := len(w.Data)
-	w.PutInt(g.appendedAt.Milliseconds())
-	w.PutBool(g.isRecoverySource)
+	w.PutInt(0)
+	w.PutBool(false)
 	// The record that starts a replica has no directory entry.
 	if g.hasLoggedDamage = g.directoryEntry != nil && g.isLogDamaged(); g.hasLoggedDamage {
 		w.PutBool(true)
@@ -149,8 +140,9 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 	}
 	groupID, term, commitIndex, previous := ident.GroupID(r.GetUint32()), getOrdinal(r), getOrdinal(r), getEntryID(r)
 	decoded := groupRecord{position: position, term: term, commitIndex: commitIndex, previous: previous, entries: decodeEntries(r, previous, term)}
-	if decoded.hasProvenance = r.HasMore(); decoded.hasProvenance {
-		decoded.provenance = provenance{appendedAt: time.Duration(r.GetInt()) * time.Millisecond, isRecoverySource: r.GetBool()}
+	if r.HasMore() {
+		r.GetInt()
+		r.GetBool()
 		decoded.isLogDamaged = r.HasMore() && r.GetBool()
 	}
 	if r.Err != nil {
@@ -176,9 +168,7 @@ type groupRecord struct {
 	term, commitIndex uint64
 	previous          entryID
 	entries           []*raftpb.Entry
-	hasProvenance     bool
 	isLogDamaged      bool
-	provenance
 }
 
 func (r groupRecord) startsReplica() bool { return r.term == 0 }
@@ -187,7 +177,6 @@ func (g *group) replayRecord(record groupRecord) {
 	position, commitIndex, previous, entries := record.position, record.commitIndex, record.previous, record.entries
 	g.lastPosition, g.term, g.hasLoggedDamage = position, record.term, record.isLogDamaged
 	isNewReplica := record.startsReplica()
-	g.provenance, g.hasUnloggedDate = record.provenance, !record.hasProvenance && !isNewReplica
 	if isNewReplica {
 		g.detached = nil
 	} else if g.followsLostRecords(previous) {

@@ -20,12 +20,12 @@ const (
 	RoleLearner    Role = "learner"
 	// RoleRemoved is that of a former member, which keeps its data until its replacement votes.
 	RoleRemoved Role = "removed"
-	// RoleSuperseded is that of a replica of another generation than the group's descriptor.
-	RoleSuperseded Role = "superseded"
+	// RoleDisputed is that of a replica of another generation than the group's descriptor.
+	RoleDisputed Role = "disputed"
 )
 
 // IsVoter reports whether a replica with the role is a voter.
-func (r Role) IsVoter() bool { return r != RoleLearner && r != RoleRemoved && r != RoleSuperseded }
+func (r Role) IsVoter() bool { return r != RoleLearner && r != RoleRemoved && r != RoleDisputed }
 
 // GroupStatus describes one replica.
 type GroupStatus struct {
@@ -34,11 +34,8 @@ type GroupStatus struct {
 	Term  uint64
 	// Epoch is that of the replica's descriptor.
 	Epoch uint64
-	// Generation is that of the replica's data. IsConflicting is the result of Host.IsConflicting.
-	Generation    uint64
-	IsConflicting bool
-	// IsRecoverySource reports that an operator has forced Generation from this replica.
-	IsRecoverySource bool
+	// Generation is that of the replica's data.
+	Generation uint64
 	// Leader is 0 if the replica knows no leader of Term.
 	Leader ident.NodeID
 	// CheckpointIndex is the last entry that the durable checkpoint includes.
@@ -55,6 +52,8 @@ type GroupStatus struct {
 	Damage string
 	// IsCheckpointDamaged is false if only the log is damaged.
 	IsCheckpointDamaged bool
+	// MayLackEntries reports that the log is empty or damaged, and so may lack entries that the replica has acknowledged.
+	MayLackEntries bool
 	// IsCheckpointLost reports that no key of the checkpoint is readable, and that the log cannot replace it.
 	IsCheckpointLost bool
 	// IsDivergent reports that the leader of Term lacks a committed entry of the replica.
@@ -73,14 +72,15 @@ func (h *Host) GetStatus() []GroupStatus {
 	for index, g := range h.groups {
 		statuses[index] = GroupStatus{
 			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
-			Generation: g.directoryEntry.getReplicaGeneration(), IsConflicting: g.directoryEntry.isConflicting(), IsRecoverySource: g.isRecoverySource,
+			Generation:      g.directoryEntry.getReplicaDescriptor().Generation,
 			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
 			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
 			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
 			Damage:      g.getReportedDamage(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
 			VerifiedIndex: g.verifiedIndex, IsDigestDisputed: g.isDigestDisputed(),
 			IsCheckpointLost: g.isCheckpointLost(), IsDivergent: h.GetDivergentTerm(g.id) != 0,
-			WaitingFor: g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
+			MayLackEntries: g.isLogDamaged() || !g.hasEntries(),
+			WaitingFor:     g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
 		}
 	}
 	return statuses
@@ -107,8 +107,8 @@ func (g *group) getRole() Role {
 	switch {
 	case g.state == raft.StateLeader:
 		return RoleLeader
-	case g.isSuperseded():
-		return RoleSuperseded
+	case g.directoryEntry.disputed != nil:
+		return RoleDisputed
 	case !g.isMember():
 		return RoleRemoved
 	case !g.isVoter():
@@ -126,7 +126,7 @@ func (g *group) getAwaitedMembers() []ident.NodeID {
 	if g.recovery.isComplete || g.leader != 0 || !g.isMember() {
 		return nil
 	}
-	awaited := g.listUnansweredPeers()
+	var awaited []ident.NodeID
 	for _, m := range g.members {
 		if g.host.now-m.reportedAt > g.host.config.ElectionTimeout {
 			awaited = append(awaited, m.peer.id)

@@ -1,10 +1,8 @@
 package engine
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -19,7 +17,6 @@ type DataStatus struct {
 	Integrity    storage.Integrity
 	// DivergedGroups is the result of consensus.Host.ListDivergedGroups.
 	DivergedGroups []ident.GroupID
-	Recoveries     []consensus.RecoveryState
 	// IsTopologyConfirmed is the result of progress.Tracker.IsTopologyConfirmed.
 	IsTopologyConfirmed bool
 	// Progress has an element for each replica.
@@ -31,7 +28,7 @@ type DataStatus struct {
 func (e *Engine) addDataStatus(status *Status) {
 	status.Integrity, status.DivergedGroups = e.store.GetIntegrity(), e.host.ListDivergedGroups()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
-	status.Recoveries, status.IsTopologyConfirmed = e.host.ListRecoveries(), e.progress.IsTopologyConfirmed()
+	status.IsTopologyConfirmed = e.progress.IsTopologyConfirmed()
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.listInstancePeers())
 	}
@@ -41,9 +38,6 @@ func (e *Engine) addDataStatus(status *Status) {
 		// A learner passes through a loss that was accepted later in the log.
 		status.IsReady = status.IsReady && (!replica.IsRefusing && !replica.IsSettling || !e.host.GetDescriptor(m.group).HasVoter(e.self))
 		status.IsSettled = status.IsSettled && !replica.NeedsEvidence
-	}
-	for index, state := range status.Recoveries {
-		status.Recoveries[index].IsPending = state.IsPending || status.Progress[state.Group].IsAccepting
 	}
 }
 
@@ -59,35 +53,4 @@ func (e *Executor) addRestoreStatus(status *Status) {
 			status.IsReady, status.IsSettled, status.UnfinishedRestore = false, false, marker.BackupID
 		}
 	}
-}
-
-// RecoveryOptions is what an operator accepts besides the loss of the entries that the source lacks.
-type RecoveryOptions struct {
-	// ReplacedGenerations are those of the conflicting replicas that the operator gives up.
-	ReplacedGenerations []uint64
-	// AllowsSingleCopy lets the group serve with one replica while no node of another site answers.
-	AllowsSingleCopy bool
-	// HasSecondNode reports that another node has answered the operator, so the group waits for a second copy in any case.
-	HasSecondNode bool
-}
-
-// ForceRecovery is the operator's decision that a known group continues from this node's replica, or from an
-// empty one, whatever that lacks. It refuses a group whose leader is known to serve.
-func (e *Engine) ForceRecovery(group ident.GroupID, options RecoveryOptions) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	name := e.topology.GetGroup(group).Name
-	leader, _ := e.host.GetLeader(group)
-	replica := e.progress.GetStatus(group)
-	switch {
-	case e.isClosed || e.err != nil || !e.instance.Own.IsValid():
-		return fmt.Errorf("node %s has stopped or has not joined the cluster", e.topology.GetNode(e.self).Name)
-	case leader != 0 && replica.Loss.Witness == 0 && !replica.NeedsEvidence:
-		return fmt.Errorf("group %s has a leader that serves", name)
-	}
-	e.logger.Warn("an operator forced the recovery of a group from this node", "group", name)
-	e.host.ForceRecovery(group, options.ReplacedGenerations...)
-	e.host.SetSingleCopy(group, options.AllowsSingleCopy, options.HasSecondNode)
-	e.wakeDriver()
-	return nil
 }

@@ -99,44 +99,7 @@ func (e *Executor) isValid(message protocol.Message) bool {
 	}
 }
 
-// refuseQuarantined refuses or drops a message for a group whose quarantine has the node from, and reports whether it did.
-// It sends no RouteInfo, on which the sender would repeat the message at once.
-func (e *Executor) refuseQuarantined(from ident.NodeID, message protocol.Message) bool {
-	var group ident.GroupID
-	var refusal protocol.Message
-	switch m := message.(type) {
-	case *protocol.Call:
-		group, refusal = m.Shard, &protocol.Reply{Activity: m.Activity, Status: protocol.ReplyRefused}
-	case *protocol.Forward:
-		if m.Request != nil {
-			group, refusal = m.Coordinator, &protocol.ForwardResult{ID: m.ID, IsRefused: true}
-		}
-	case *protocol.Outcomes:
-		group = m.Shard
-	case *protocol.Extend:
-		group = m.Shard
-	case *protocol.ReleaseQuery:
-		group = m.Shard
-	case *protocol.Inquiry:
-		group = m.Coordinator
-	case *protocol.SkipQuery:
-		group = m.Owner.Transaction.Coordinator
-	case *protocol.LastCommitQuery:
-		group = m.Coordinator
-	case *protocol.RouteQuery:
-		group = m.Group
-	}
-	isQuarantined := e.env.Quarantine.HasPeer(group, from)
-	if isQuarantined && refusal != nil {
-		e.env.Links.Send(from, refusal)
-	}
-	return isQuarantined
-}
-
 func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
-	if !e.env.Quarantine.IsEmpty() && e.refuseQuarantined(from, message) {
-		return
-	}
 	switch m := message.(type) {
 	case *protocol.Call:
 		e.callCount++

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
@@ -31,7 +32,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -155,6 +155,10 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the stored topology: %w", err)
 	}
+	plan, err := recovery.ReadPlan(state)
+	if err != nil {
+		return nil, err
+	}
 	settings := config.Settings
 	e := &Engine{self: config.Self, topology: config.Topology, settings: settings, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		random: rand.NewChaCha8(config.Seed), rounds: proposalRounds{number: 1}, wakeDriver: config.Wake,
@@ -163,7 +167,7 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
 		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger),
-		Quarantine: &route.Quarantine{}}
+	}
 	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
 		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
 		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
@@ -172,7 +176,7 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.announcer = generation.Announcer{Lifecycle: config.Lifecycle, Transmit: config.Send}
 	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
 		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers,
-		Quarantine: e.followerEnv.Quarantine})
+		GenerationNonce: state.Generation.Nonce, LostNodes: plan.Lost})
 	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
 		IsDirect: e.router.IsDirect, HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})
 	e.health.SetTopology(config.Topology)
@@ -198,8 +202,8 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	}
 	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, SetAside: config.SetAside,
 		Log: config.Log, Store: config.Store, Send: e.sendRaft,
-		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow, GetPeerWallTime: e.clock.GetPeerWallTime,
-		IsMachineLeading: e.isMachineLeading, IsServedEntry: progress.IsServedEntry, Clock: config.Clock, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true,
+		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow, Plan: plan.GetNodeGroups(config.Self),
+		IsMachineLeading: e.isMachineLeading, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true,
 		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
 		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
 		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,

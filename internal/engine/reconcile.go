@@ -35,7 +35,7 @@ type reconciliation struct {
 func (e *Engine) reconcileGroups() {
 	now, copyCount := e.clock.GetElapsed(), 0
 	for _, m := range e.machines {
-		if !e.mayChangeMembers(m) {
+		if !m.isLeading {
 			m.reconciliation = reconciliation{}
 		} else if len(e.host.GetDescriptor(m.group).Learners) > 0 &&
 			(now < m.reconciliation.copyingUntil || e.host.GetReplication(m.group).IsCopying) {
@@ -43,14 +43,10 @@ func (e *Engine) reconcileGroups() {
 		}
 	}
 	for _, m := range e.machines {
-		if e.mayChangeMembers(m) {
+		if m.isLeading {
 			copyCount += e.reconcileGroup(m, copyCount)
 		}
 	}
-}
-
-func (e *Engine) mayChangeMembers(m *machine) bool {
-	return m.isLeading || e.progress.AwaitsSecondVoter(m.group)
 }
 
 func (e *Engine) lacksVoter(d *topology.Descriptor) bool {
@@ -65,12 +61,9 @@ func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 		return 0
 	}
 	reconciler := membership.Reconciler{Replication: replication, Topology: e.topology, Group: m.group, Leader: e.self,
-		Probe: e.host.ProbeNode, ReplacementDelay: e.settings.ReplacementDelay, MayShareSite: e.host.AllowsSingleCopy(m.group),
+		Probe: e.host.ProbeNode, ReplacementDelay: e.settings.ReplacementDelay,
 		MayAddLearner: copyCount < maxMoveCopies || copyCount < maxRepairCopies && e.lacksVoter(current)}
 	step := reconciler.PlanStep()
-	if step.Next != nil && m.isLeading && e.addsQuarantinedMember(m.group, current, step.Next) {
-		step = membership.Step{WaitReason: "the node for its next replica has just returned"}
-	}
 	if step.WaitReason != state.step.WaitReason {
 		state.waitingSince, state.hasWarned = now, false
 	}
@@ -93,13 +86,6 @@ func (e *Engine) reconcileGroup(m *machine, copyCount int) int {
 		}
 	}
 	return 0
-}
-
-// addsQuarantinedMember reports a new replica that would answer the quarantined peers of group, because it has no quarantine.
-func (e *Engine) addsQuarantinedMember(group ident.GroupID, current, next *topology.Descriptor) bool {
-	return slices.ContainsFunc(next.Learners, func(id ident.NodeID) bool {
-		return !current.HasMember(id) && e.followerEnv.Quarantine.HasPeer(group, id)
-	})
 }
 
 // ProbeNode implements membership.Cluster.

@@ -69,7 +69,7 @@ func (e *Engine) GetStatus() Status {
 		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount() + e.revocations.GetPartialCount(),
 		ConnectionCount: e.router.CountConnections(), Counters: e.counters}
 	for _, m := range e.machines {
-		if e.mayChangeMembers(m) && m.reconciliation.step.WaitReason != "" {
+		if m.isLeading && m.reconciliation.step.WaitReason != "" {
 			status.Steps[m.group] = m.reconciliation.step
 		}
 	}

@@ -2,102 +2,125 @@ package server
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"time"
+	"encoding/json"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
+	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-func (a adminService) RecoverGroup(ctx context.Context,
-	request *connect.Request[adminv1.RecoverGroupRequest]) (*connect.Response[adminv1.RecoverGroupResponse], error) {
-	s, layout := a.server, a.server.GetTopology()
-	if err := s.checkTarget(request.Msg.Target); err != nil {
-		return nil, err
-	}
-	group := layout.FindGroup(request.Msg.Group)
-	node, err := layout.FindMember(request.Msg.Node)
-	switch {
-	case err != nil:
+const maxConcurrentRecoverySteps = 512
+
+func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1.RecoverRequest],
+) (*connect.Response[adminv1.RecoverResponse], error) {
+	layout := a.server.GetTopology()
+	request, err := parseRecoverRequest(layout, call.Msg)
+	if err != nil {
 		return nil, newArgumentError("%w", err)
-	case group == nil:
-		return nil, newArgumentError("group %.64q is unknown", request.Msg.Group)
-	case node.ID == s.config.ID:
-		err = s.forceRecovery(ctx, group, request.Msg)
-	default:
-		forwarded := proto.CloneOf(request.Msg)
-		forwarded.Target = &adminv1.Target{ClusterId: s.config.Cluster.ID, Node: node.Name}
-		err = s.newAdminClient(node.ID).RecoverGroup(ctx, forwarded)
 	}
+	result, err := recovery.Run(layout, request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+		return a.server.broadcastRecoveryStep(ctx, nodes, step)
+	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return connect.NewResponse(&adminv1.RecoverGroupResponse{}), nil
+	return connect.NewResponse(replicastatus.ConvertRecovery(layout, result)), nil
 }
 
-// forceRecovery publishes a claim in the node's status before it reads the status of the others. Of two nodes that
-// reach each other, at least one therefore sees the other's claim, pending recovery or new generation, and refuses.
-func (s *Server) forceRecovery(ctx context.Context, group *topology.Group, request *adminv1.RecoverGroupRequest) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(consensus.MinOutageDuration):
-	}
-	_, isClaimed := s.recoveryClaims.LoadOrStore(group.Name, true)
-	if isClaimed {
-		return fmt.Errorf("another recovery of group %s is in progress on node %s", group.Name, s.config.Name)
-	}
-	defer s.recoveryClaims.Delete(group.Name)
-	nodes, err := s.fetchRequiredNodes(ctx, request)
-	if err != nil {
-		return err
-	}
-	source := s.getNodeStatus()
-	if err := admin.CheckRecovery(request, source, nodes); err != nil {
-		return err
-	}
-	// A node without an instance can still join the source's and store a replica. A node of another instance cannot.
-	nodes = slices.DeleteFunc(nodes, func(node *adminv1.NodeStatus) bool { return node.Instance != "" && node.Instance != source.Instance })
-	return s.getEngine().ForceRecovery(group.ID,
-		engine.RecoveryOptions{ReplacedGenerations: admin.ListConflictingGenerations(group.Name, nodes), AllowsSingleCopy: !admin.HasSeveralSites(nodes),
-			HasSecondNode: len(nodes) > 1})
-}
-
-// fetchRequiredNodes does not take a node that is merely slow for a lost one, because it may be recovering the group.
-func (s *Server) fetchRequiredNodes(ctx context.Context, request *adminv1.RecoverGroupRequest) (nodes []*adminv1.NodeStatus, err error) {
-	const maxAttemptCount = 5
-	isRequired := func(node *adminv1.UnreachableNode) bool { return slices.Contains(request.ReachableNodes, node.Name) }
-	for range maxAttemptCount {
-		status := s.GetClusterStatus(ctx)
-		index := slices.IndexFunc(status.UnreachableNodes, isRequired)
-		if index < 0 {
-			return status.Nodes, ctx.Err()
+func parseRecoverRequest(layout *topology.Topology, message *adminv1.RecoverRequest) (recovery.Request, error) {
+	request := recovery.Request{AcceptsLoss: message.AcceptLoss, AllowsApply: message.Apply}
+	for _, name := range message.Lost {
+		node, err := layout.FindMember(name)
+		if err != nil {
+			return request, err
 		}
-		err = fmt.Errorf("node %s answered when the recovery of group %s was planned, but does not answer node %s",
-			status.UnreachableNodes[index].Name, request.Group, s.config.Name)
+		request.Lost = append(request.Lost, node.ID)
 	}
-	return nil, err
+	if message.From != "" {
+		node, err := layout.FindMember(message.From)
+		if err != nil {
+			return request, err
+		}
+		request.Preferred = node.ID
+	}
+	return request, nil
 }
 
-func (s *Server) listClaimedGroups() (names []string) {
-	for name := range s.recoveryClaims.Range {
-		names = append(names, name.(string))
+// broadcastRecoveryStep is a recovery.Broadcast.
+func (s *Server) broadcastRecoveryStep(ctx context.Context, nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+	answers := make([]recovery.Answer, len(nodes))
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentRecoverySteps)
+	for index, node := range nodes {
+		requests.Go(func() error {
+			answers[index].Report, answers[index].Err = s.sendRecoveryStep(ctx, node, step)
+			return nil
+		})
 	}
-	return names
+	_ = requests.Wait() // The answers have the errors.
+	return answers
 }
 
-func addDataStatus(result *adminv1.NodeStatus, status *engine.Status, claimedGroups []string) {
-	result.UnfinishedRestore = status.UnfinishedRestore
-	replicastatus.AddReplicas(result, status)
-	for _, name := range claimedGroups {
-		result.ForcedRecoveries[name] = &adminv1.ForcedRecovery{Generation: result.ForcedRecoveries[name].GetGeneration(), IsPending: true}
+func (s *Server) sendRecoveryStep(ctx context.Context, node ident.NodeID, step recovery.Step) (report recovery.Report, err error) {
+	// A step may read the node's whole log, so only this request has a timeout that detects a silent node.
+	status, err := admin.FetchMemberStatus(ctx, s.getPeers(), node)
+	if err != nil {
+		return report, err
 	}
+	request := &adminv1.RunRecoveryStepRequest{Target: &adminv1.Target{ClusterId: status.ClusterId, Node: status.Name}}
+	if request.Step, err = json.Marshal(step); err != nil {
+		return report, err
+	}
+	response, err := s.newAdminClient(node).RunRecoveryStep(ctx, request)
+	if err == nil {
+		err = json.Unmarshal(response.Report, &report)
+	}
+	return report, err
+}
+
+func (a adminService) RunRecoveryStep(ctx context.Context, request *connect.Request[adminv1.RunRecoveryStepRequest],
+) (*connect.Response[adminv1.RunRecoveryStepResponse], error) {
+	if err := a.server.checkTarget(request.Msg.Target); err != nil {
+		return nil, err
+	}
+	var step recovery.Step
+	if err := json.Unmarshal(request.Msg.Step, &step); err != nil {
+		return nil, newArgumentError("decode step: %w", err)
+	}
+	report, err := a.server.runRecoveryStep(ctx, step)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	encoded, err := json.Marshal(report)
+	return connect.NewResponse(&adminv1.RunRecoveryStepResponse{Report: encoded}), err
+}
+
+// runRecoveryStep returns from a plan once the node has started its engine in that generation.
+func (s *Server) runRecoveryStep(ctx context.Context, step recovery.Step) (recovery.Report, error) {
+	run, previous := s.run.Load(), s.lifecycle.GetState().Generation
+	report, err := engine.RecoveryNode{
+		Config: s.engineConfig, Engine: run.engine,
+		Freeze:      func() error { return s.Freeze(ctx) },
+		WithStorage: func(use func(storage.Log, storage.Store) error) error { return s.WithStorage(ctx, use) },
+	}.RunStep(step)
+	if err != nil || step.Plan == nil || step.Plan.Generation == previous {
+		return report, err
+	}
+	s.logger.Warn("applied the plan of a forced recovery", "generation", step.Plan.Generation.String())
+	select {
+	case <-run.ctx.Done():
+	case <-ctx.Done():
+	}
+	// restartEngine holds the mutex until the next engine runs.
+	s.storageMutex.Lock()
+	defer s.storageMutex.Unlock()
+	return report, ctx.Err()
 }

@@ -89,9 +89,6 @@ type Server struct {
 	peerClient  *http.Client
 	peerCallers auth.PeerSet
 
-	// recoveryClaims has the name of each group for which forceRecovery runs.
-	recoveryClaims sync.Map
-
 	iterationCount atomic.Uint64
 	loopStall      stallDetector
 	drainOnce      sync.Once

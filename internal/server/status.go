@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
 
 // GetClusterStatus asks every node for its status, and lists those that do not answer.
@@ -27,8 +28,6 @@ func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 }
 
 func (s *Server) getNodeStatus() *adminv1.NodeStatus {
-	// The claims are read first, because a claim ends only after the engine has its recovery.
-	claimedGroups := s.listClaimedGroups()
 	status, layout, isDraining := s.getEngine().GetStatus(), s.GetTopology(), s.isDraining.Load()
 	result := &adminv1.NodeStatus{
 		Name:             s.config.Name,
@@ -66,8 +65,8 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	}
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
 	result.SilentPeers = layout.GetNodeNames(status.SilentPeers)
-	addDataStatus(result, &status, claimedGroups)
 	result.Directory = s.getDirectoryStatus()
+	replicastatus.AddReplicas(result, &status)
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
 	result.Release, result.ClusterVersion = version.GetRelease(), uint32(version.Current)

@@ -1,11 +1,12 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -21,8 +22,6 @@ const (
 	replicationDelay = 500 * time.Millisecond
 	// operatorDelay is how long the operator watches the cluster before a forced recovery.
 	operatorDelay = 5 * time.Second
-	// quarantinePeriod is how long the source of a forced recovery refuses a node that was silent during the recovery.
-	quarantinePeriod = 3 * time.Second
 )
 
 // checkNoAlarm fails if a node reports a loss or another instance, which no fault within the promise may cause.
@@ -72,20 +71,10 @@ func (s *simulation) runDisaster() {
 	s.runEvent(endOutage)
 	s.readDurableCounters(1, false, nil)
 	s.runEvent(func() { s.updateClusterFiles(failedNodes) })
-	isOver := false
-	s.cluster.Spawn(func() {
-		// A slow disk delays the report of a loss, so the operator looks again.
-		var unavailable []ident.GroupID
-		isRecovered := map[ident.GroupID]bool{}
-		for ; !isOver; s.cluster.Sleep(operatorDelay) {
-			unavailable = s.forceRecoveries(unavailable, isRecovered)
-		}
-	})
+	s.recoverCluster()
 	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return !hasSurvivor[shard] })
 	s.writeDurableCounters(2)
-	if s.faults.counts["forced_recovery"] > 0 && slices.ContainsFunc(s.cluster.GetNodes(), (*harness.Node).IsStopped) {
-		w.quarantineEnd = s.cluster.GetTime() + quarantinePeriod
-	}
+	s.rejoinLostNodes()
 	s.startCluster()
 	s.readDurableCounters(2, true, nil)
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
@@ -93,7 +82,6 @@ func (s *simulation) runDisaster() {
 	}
 	s.checkFinalRecords(s.cluster.GetNodes(), slices.DeleteFunc(slices.Clone(w.records.all), func(r *record) bool { return !hasSurvivor[r.shard] }))
 	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
-	isOver = true
 }
 
 // findSurvivingGroups returns the groups of which a node outside failedNodes has every commit so far.
@@ -198,35 +186,71 @@ func (s *simulation) readDurableCounters(expected int64, isAvailable bool, isLos
 	})
 }
 
-// newOperator reaches every member that runs.
-func (s *simulation) newOperator() harness.Operator {
-	members := s.faults.topology.ListMembers()
-	return harness.NewOperator(container.ConvertSlice(members, func(member topology.Node) *harness.Node { return s.cluster.GetNode(member.ID) })...)
-}
-
-// forceRecoveries recovers each group that has a loss, or is in wasUnavailable and still cannot serve. It returns
-// the other groups that cannot serve. One recovery must suffice for each group.
-func (s *simulation) forceRecoveries(wasUnavailable []ident.GroupID, isRecovered map[ident.GroupID]bool) (unavailable []ident.GroupID) {
-	operator := s.newOperator()
-	for _, group := range s.faults.topology.Groups {
-		plan := operator.PlanRecovery(group.Name, "")
-		if plan == nil {
+// findGateway returns the running member with data that has the newest topology, or nil.
+func (s *simulation) findGateway() (gateway *harness.Node) {
+	for _, member := range s.faults.topology.ListMembers() {
+		node := s.cluster.GetNode(member.ID)
+		if !node.IsRunning() || node.GetDisk().GetState().IsEmpty() {
 			continue
 		}
-		if plan.Loss != nil || slices.Contains(wasUnavailable, group.ID) {
-			isRepeat := operator.HasPendingRecovery(group.Name)
-			err := operator.RecoverGroup(plan, len(plan.ConflictingNodes) > 0)
-			s.cluster.Tracef("the recovery of group %d from node %s has the error %v", group.ID, plan.Node, err)
-			if err == nil {
-				if isRecovered[group.ID] && !isRepeat {
-					s.cluster.Failf("group %d needs a second recovery", group.ID)
-				}
-				isRecovered[group.ID] = true
-				s.faults.counts["forced_recovery"]++
-				continue
-			}
+		if gateway == nil || node.GetEngine().GetTopology().GetVersion() > gateway.GetEngine().GetTopology().GetVersion() {
+			gateway = node
 		}
-		unavailable = append(unavailable, group.ID)
 	}
-	return unavailable
+	return gateway
+}
+
+// recoverCluster runs the recover command, whose first run may be interrupted. One complete run must suffice.
+func (s *simulation) recoverCluster() {
+	gateway := s.findGateway()
+	if lost := gateway.ListSilentNodes(); len(lost) == len(s.faults.topology.ListMembers())-1 {
+		s.runEvent(func() { s.restartEmpty(s.cluster.GetNode(lost[0])) })
+	}
+	request := recovery.Request{Lost: gateway.ListSilentNodes(), AcceptsLoss: true}
+	if s.workload.drawBool(0.5) {
+		s.runEvent(func() { s.runInterruptedRecovery(gateway, request) })
+		s.cluster.RunFor(s.cluster.DrawDuration(time.Second))
+	}
+	s.runEvent(func() {
+		result, err := gateway.Recover(request)
+		s.cluster.Tracef("the recovery without the nodes %v has the plan %+v", request.Lost, result.Plan)
+		if err != nil {
+			s.cluster.Failf("the recovery at node %d failed: %v", gateway.GetID(), err)
+		}
+	})
+	if gateway.GetDisk().GetState().Generation.Counter > 0 {
+		s.faults.counts["forced_recovery"]++
+	}
+}
+
+// runInterruptedRecovery loses the command's requests from a random one on, which follows the first reports.
+func (s *simulation) runInterruptedRecovery(gateway *harness.Node, request recovery.Request) {
+	layout := gateway.GetEngine().GetTopology()
+	remainingCount := s.workload.drawInt(len(layout.Nodes), 3*len(layout.Nodes))
+	_, err := recovery.Run(layout, request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+		count := min(len(nodes), remainingCount)
+		remainingCount -= count
+		failures := slices.Repeat([]recovery.Answer{{Err: context.Canceled}}, len(nodes)-count)
+		return append(gateway.BroadcastRecoveryStep(nodes[:count], step), failures...)
+	})
+	s.cluster.Tracef("the interrupted recovery has the error %v", err)
+}
+
+// rejoinLostNodes starts the nodes that a recovery has left out. Each must stop, and then gets an empty directory.
+func (s *simulation) rejoinLostNodes() {
+	current := s.findGateway().GetDisk().GetState().Generation
+	for _, member := range s.faults.topology.ListMembers() {
+		node := s.cluster.GetNode(member.ID)
+		if current.Supersedes(node.GetDisk().GetState().Generation) {
+			s.runEvent(func() { s.faults.startNode(node) })
+			s.waitUntil("the stop of a lost node", func() bool { return node.GetPhase() == generation.PhaseStopped })
+			s.runEvent(func() { s.restartEmpty(node) })
+		}
+	}
+}
+
+func (s *simulation) restartEmpty(node *harness.Node) {
+	node.Crash(false)
+	node.ReplaceDisk(memdisk.New())
+	s.faults.startNode(node)
 }

@@ -113,8 +113,6 @@ type workload struct {
 	isStopping                bool
 	// hasExtensionProbe reports that one is running.
 	hasExtensionProbe bool
-	// quarantineEnd, unless 0, is quarantinePeriod after the restart of the nodes that were down during a forced recovery.
-	quarantineEnd time.Duration
 	// lastCommit is the timestamp of the last commit that any client received.
 	lastCommit clock.Timestamp
 	// lastAcknowledged has the highest timestamp of the one-shot commits that each process has acknowledged.
@@ -219,11 +217,7 @@ func (w *workload) recordOutcome(t *transaction, outcome history.Outcome, timest
 // checkError fails on an error that the engine must not return to t in this seed.
 func (w *workload) checkError(t *transaction, err *txerror.Error) {
 	switch err.Code {
-	case txerror.Unavailable:
-		if t.startTime < w.quarantineEnd {
-			return
-		}
-	case txerror.OutcomeUnknown:
+	case txerror.Unavailable, txerror.OutcomeUnknown:
 	case txerror.Expired:
 		if t.mayExpire || w.cluster.GetTime()-t.startTime >= protocol.DefaultTimeout || slices.ContainsFunc(t.boundedSpans, w.isSpanLong) {
 			return

@@ -135,7 +135,7 @@ func TestGroupWithoutAnIntactReplicaWaitsForTheOperator(t *testing.T) {
 	checkContains(t, fmt.Sprint(string(output), err), "is damaged", "exit status")
 
 	stdout, _ := runCommand(t, 0, "recover", "--accept-loss", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1", "recovered", "records of any age")
+	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "records of any age")
 	c.waitUntilHealthy(0)
 	c.waitForDigests()
 }

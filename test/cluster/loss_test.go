@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,11 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/galloway-freight/fencetx"
-	"github.com/galloway-freight/fencetx/internal/admin"
-	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
@@ -81,7 +78,8 @@ func TestTwoOldDisksAreReportedAndRecovered(t *testing.T) {
 	stdout, _ := runCommand(t, 0, "recover", "--url", url)
 	checkContains(t, stdout, "site-02/shard-1", "commits after", "Nothing was changed")
 	stdout, _ = runCommand(t, 0, "recover", "--accept-loss", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1", "recovered", "or more entries that node")
+	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "or more entries that node")
+	c.discardData(0, 1, 2, 3)
 	c.waitUntilHealthy(3)
 	c.bookSites(1, "later")
 	quote := callUntilAnswered(t, url, "Quote", object{"voyages": []object{{"site": "site-02", "voyage": "ample"}}})
@@ -96,56 +94,15 @@ func TestRecoverContinuesOnTheLastMachine(t *testing.T) {
 	bookings := c.startLoad()
 	bookings.checkBookings(0)
 	c.killNodes(1, 2)
-	stdout, _ := runCommand(t, 0, "recover", "--accept-loss", "--url", c.Nodes[0].URL)
-	checkContains(t, stdout, "site-03/coordinator-1", "recovered", c.Nodes[0].Name)
+	_, stderr := runCommand(t, 2, "recover", "--accept-loss", "--lost", c.formatNames(1, 2), "--url", c.Nodes[0].URL)
+	checkContains(t, stderr, "needs two nodes")
+	checkNoError(t, errors.Join(c.Wipe(1), c.Restart(1)))
+	c.recoverWithout(0, 2)
 	bookings.acknowledged = append(bookings.acknowledged, c.bookSites(0, "alone")...)
-	checkNoError(t, c.Wipe(1))
-	c.restartNodes(1, 2)
+	c.rejoinNodes(2)
 	c.waitUntilHealthy(0)
 	c.killNodes(0)
 	bookings.checkBookings(1)
-}
-
-// The fourth node has no replica of the group, so its recovery would discard every record.
-func TestOverlappingRecoveryIsRefused(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{SiteCount: 4, EnableFaults: true})
-	committed := c.bookSites(3, "earlier")
-	const group = "site-02/shard-1"
-	c.waitForEqualLogs()
-	c.killNodes(0, 1)
-	source, rival := admin.NewClient(c.Nodes[2].URL), admin.NewClient(c.Nodes[3].URL)
-	checkNoError(t, source.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{Stall: durationpb.New(time.Hour)}))
-	waitUntil(t, waitTimeout, func() error {
-		return source.RecoverGroup(t.Context(), &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[2].Name})
-	})
-	checkRefusal := func(reachableIndex int, expected string) {
-		t.Helper()
-		request := &adminv1.RecoverGroupRequest{Group: group, Node: c.Nodes[3].Name, ReachableNodes: []string{c.Nodes[reachableIndex].Name}}
-		waitUntil(t, waitTimeout, func() error {
-			err := rival.RecoverGroup(t.Context(), request)
-			if err == nil {
-				t.Fatalf("the second recovery started; expected the error %q", expected)
-			}
-			if strings.Contains(err.Error(), expected) {
-				return nil
-			}
-			return err
-		})
-	}
-	checkRefusal(0, "does not answer")
-	checkRefusal(2, "is in progress on node "+c.Nodes[2].Name)
-
-	checkNoError(t, source.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{}))
-	waitUntil(t, waitTimeout, func() error {
-		if c.getNodeStatus(3).ForcedRecoveries[group].GetGeneration() == 0 {
-			return fmt.Errorf("%s does not know the new generation", c.Nodes[3].Name)
-		}
-		return nil
-	})
-	checkRefusal(2, "has already continued group "+group)
-	c.restartNodes(0, 1)
-	c.checkInventory(3, committed)
 }
 
 // waitForEqualLogs waits until the decisions are delivered, and every replica has the entries that were committed by then.
@@ -177,19 +134,18 @@ func (c *testCluster) waitForEqualLogs() {
 	}
 }
 
-func TestGroupWithoutDataIsRecoveredOnlyByName(t *testing.T) {
+func TestGroupWithoutDataNeedsAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 4})
 	url := c.Nodes[3].URL
 	// The replies give the fourth node evidence. Without traffic, its first mark can take 500 ms.
 	c.checkInventory(3, nil)
 	c.wipeNodes(0, 1, 2)
-	c.waitForStatusText(3, "site-02/shard-1 refuses service until the recover command accepts that all commits may be lost")
-	c.killNodes(0, 1, 2)
-	runCommand(t, 2, "recover", "site-02/shard-9", "--url", url)
-	_, stderr := runCommand(t, 1, "recover", "--accept-loss", "--url", url)
-	checkContains(t, stderr, "no reachable node has data of group site-02/shard-1")
-	runCommand(t, 0, "recover", "--accept-loss", "site-02/shard-1", "site-02/coordinator-1", "--url", url)
+	c.waitForStatusText(3, "`fencetx recover --accept-loss` continues the waiting groups, and may lose commits")
+	runCommand(t, 2, "recover", "--lost", "unknown-node", "--url", url)
+	stdout, _ := runCommand(t, 1, "recover", "--apply", "--url", url)
+	checkContains(t, stdout, "site-02/shard-1", "no remaining node has data of the group", "Nothing was changed")
+	runCommand(t, 0, "recover", "--accept-loss", "--url", url)
 	loadInventory(t, url, c.GetSites())
 	c.checkInventory(3, c.bookSites(3, "later"))
 }

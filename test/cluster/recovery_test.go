@@ -3,30 +3,12 @@ package cluster_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/container"
 )
-
-// recoverAlone starts one node of a stopped cluster, recovers every group on it, commits bookings and stops it.
-func (c *testCluster) recoverAlone(index int) (committed []booking) {
-	c.t.Helper()
-	checkNoError(c.t, c.Restart(index))
-	c.waitForStatusText(index, "Without a leader")
-	runCommand(c.t, 0, "recover", "--accept-loss", "--url", c.Nodes[index].URL)
-	committed = c.bookSites(index, c.Nodes[index].Name)
-	c.killNodes(index)
-	return committed
-}
-
-func newStoppedCluster(t *testing.T) (*testCluster, []booking) {
-	c := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints})
-	committed := c.bookSites(0, "earlier")
-	c.waitForEqualLogs()
-	c.waitForDurableLogs()
-	c.killNodes(0, 1, 2)
-	return c, committed
-}
 
 // waitForDurableLogs waits until each replica has a checkpoint of the entries that it has committed so far.
 func (c *testCluster) waitForDurableLogs() {
@@ -43,33 +25,103 @@ func (c *testCluster) waitForDurableLogs() {
 	}
 }
 
-func TestRestartedSoleVoterServesAfterADeclaration(t *testing.T) {
+func (c *testCluster) formatNames(indexes ...int) string {
+	return strings.Join(container.ConvertSlice(indexes, func(index int) string { return c.Nodes[index].Name }), ",")
+}
+
+// recoverWithout runs, at the node with index gateway, the command that status names once the nodes of lost are down.
+func (c *testCluster) recoverWithout(gateway int, lost ...int) {
+	c.t.Helper()
+	arguments := []string{"recover", "--lost", c.formatNames(lost...), "--accept-loss"}
+	c.waitForStatusText(gateway, "`fencetx "+strings.Join(arguments, " ")+"` continues the waiting groups, and may lose commits")
+	runCommand(c.t, 0, append(arguments, "--url", c.Nodes[gateway].URL)...)
+}
+
+func (c *testCluster) discardData(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		runCommand(c.t, 0, "discard", "--accept-loss", "--url", c.Nodes[index].URL)
+	}
+}
+
+// rejoinNodes starts lost nodes on their directories, and discards those once the nodes have stopped serving.
+func (c *testCluster) rejoinNodes(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		checkNoError(c.t, c.Restart(index))
+		c.waitUntilStopped(index)
+		c.discardData(index)
+	}
+}
+
+func TestRecoverWithoutLossNeedsOnlyApply(t *testing.T) {
 	t.Parallel()
-	c, committed := newStoppedCluster(t)
-	committed = append(committed, c.recoverAlone(0)...)
-	checkNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
-	c.waitForStatusText(0, "on "+c.Nodes[0].Name+": waiting for "+c.Nodes[2].Name)
-	runCommand(t, 0, "declare-current", "--url", c.Nodes[0].URL)
+	c := startCluster(t, devcluster.Options{SiteCount: 4})
+	url, committed := c.Nodes[0].URL, c.bookSites(0, "earlier")
+	c.killNodes(0, 1, 2, 3)
+	checkNoError(t, errors.Join(c.Restart(0), c.Restart(1), c.Restart(2)))
+	c.waitForStatusText(0, "`fencetx recover --lost "+c.formatNames(3)+" --apply` continues the waiting groups, and loses no commit")
+	_, stderr := runCommand(t, 2, "recover", "--apply", "--url", url)
+	checkContains(t, stderr, "--lost "+c.formatNames(3))
+	stdout, _ := runCommand(t, 0, "recover", "--lost", c.formatNames(3), "--url", url)
+	checkContains(t, stdout, "Nothing was changed", "repeat with --apply")
+	for _, expected := range []string{"continues in generation 1-", "needs no recovery"} {
+		stdout, _ = runCommand(t, 0, "recover", "--lost", c.formatNames(3), "--apply", "--url", url)
+		checkContains(t, stdout, expected)
+	}
 	c.checkInventory(1, committed)
+}
+
+// The fourth node has no replica of the groups of site-02, and its command must not discard their records.
+func TestOverlappingRecoveriesKeepTheData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 4})
+	committed := c.bookSites(3, "earlier")
+	c.waitForEqualLogs()
+	c.killNodes(0, 1)
+	listArguments := func(gateway int) []string {
+		return []string{"recover", "--accept-loss", "--lost", c.formatNames(0, 1), "--url", c.Nodes[gateway].URL}
+	}
+	rival := newCommand(t, t.Context(), listArguments(3)...)
+	checkNoError(t, rival.Start())
+	// Either command may find that the other has overtaken it.
+	t.Log(newCommand(t, t.Context(), listArguments(2)...).Run())
+	waitUntil(t, waitTimeout, func() error { return newCommand(t, t.Context(), listArguments(2)...).Run() })
+	t.Log(rival.Wait())
+	c.checkInventory(3, committed)
 }
 
 func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 	t.Parallel()
-	c, committed := newStoppedCluster(t)
-	committed = append(committed, c.recoverAlone(0)...)
-	c.recoverAlone(1)
+	c := startCluster(t, devcluster.Options{SiteCount: 4, Tuning: frequentCheckpoints})
+	committed := c.bookSites(0, "earlier")
+	c.waitForEqualLogs()
+	c.waitForDurableLogs()
+	c.killNodes(2, 3)
+	c.recoverWithout(0, 2, 3)
+	committed = append(committed, c.bookSites(0, "kept")...)
+	c.killNodes(0, 1)
+	checkNoError(t, errors.Join(c.Restart(2), c.Restart(3)))
+	c.recoverWithout(2, 0, 1)
+	c.bookSites(2, "discarded")
 	checkNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
-	arguments := []string{"recover", "--accept-loss", "--url", c.Nodes[1].URL}
-	for _, site := range c.GetSites() {
-		for _, group := range []string{site + "/shard-1", site + "/coordinator-1"} {
-			c.waitForStatusText(1, group+" refuses service, because it was recovered without its replica")
-			arguments = append(arguments, group)
-		}
+	c.waitForStatusText(0, "add the nodes of the generation that you give up to --lost")
+	for index := range c.Nodes {
+		c.waitUntilStopped(index)
 	}
-	_, stderr := runCommand(t, 2, arguments...)
-	checkContains(t, stderr, "name the one to keep with --from")
-	runCommand(t, 0, append(arguments, "--from", c.Nodes[0].Name)...)
-	c.restartNodes(2)
+	runCommand(t, 0, "recover", "--apply", "--lost", c.formatNames(2, 3), "--url", c.Nodes[0].URL)
+	c.discardData(2, 3, 0, 1)
 	c.waitUntilHealthy(0)
-	c.checkInventory(1, committed)
+	c.checkInventory(2, committed)
+}
+
+func (c *testCluster) waitUntilStopped(index int) {
+	c.t.Helper()
+	c.waitForStatusText(index, "degraded")
+	waitUntil(c.t, waitTimeout, func() error {
+		if identity := readFile(c.t, c.Nodes[index].DataDirectory+"/identity.json"); !strings.Contains(identity, `"stopped"`) {
+			return errors.New("the node has not stopped: " + identity)
+		}
+		return nil
+	})
 }

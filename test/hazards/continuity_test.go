@@ -46,7 +46,7 @@ func TestDeclarationLeavesLeaderWaiting(t *testing.T) {
 		s.restartNode(member)
 	}
 	s.runFor(progressTimeout)
-	s.planRecovery("")
+	s.planRecovery(nodeZ)
 	s.declareCurrent(nodeX)
 	if !s.runUntil(stepTimeout, func() bool { return s.isServing(nodeX) }) {
 		t.Fatal("X does not serve after the declaration")
@@ -116,7 +116,7 @@ func TestWaitingLeaderRefusesRecovery(t *testing.T) {
 	s.restartNode(nodeY)
 	s.restartNode(nodeZ)
 	s.runFor(progressTimeout)
-	s.runRecoverCommand("X")
+	s.recoverAt(nodeZ)
 	s.requireCommittedValue(1, x)
 }
 

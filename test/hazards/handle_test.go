@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -96,8 +95,7 @@ func TestLostDecisionCountsAsAborted(t *testing.T) {
 	s.crashNode(nodeA)
 	s.crashNode(nodeB)
 	s.runFor(deadline)
-	err := s.cluster.GetNode(nodeZ).GetEngine().ForceRecovery(coordinatorA, engine.RecoveryOptions{})
-	s.requireSetup(err == nil, "the recovery was refused: %v", err)
+	s.recoverAt(nodeZ)
 	s.requireOutcome(nodeZ, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle}, protocol.OutcomeUnknown, txerror.OutcomeUnknown)
 }
 

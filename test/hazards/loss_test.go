@@ -8,7 +8,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
-	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -102,17 +101,6 @@ func (s *scenario) requireNoStaleRead(timeout time.Duration) {
 			return err
 		})
 	}
-}
-
-func (s *scenario) forceRecovery(node ident.NodeID, group ident.GroupID) {
-	s.t.Helper()
-	s.forceRecoveryWith(node, group, engine.RecoveryOptions{})
-}
-
-func (s *scenario) forceRecoveryWith(node ident.NodeID, group ident.GroupID, options engine.RecoveryOptions) {
-	s.t.Helper()
-	err := s.cluster.GetNode(node).GetEngine().ForceRecovery(group, options)
-	s.requireSetup(err == nil, "the forced recovery failed: %v", err)
 }
 
 func TestLostEntriesServed(t *testing.T) {
@@ -220,13 +208,16 @@ func TestEarlierGenerationRejoins(t *testing.T) {
 	s.crashNode(nodeY)
 	s.restoreLinks()
 	s.runFor(time.Second)
-	s.forceRecovery(nodeZ, shardX)
+	s.recoverAt(nodeZ)
+	s.runFor(stepTimeout)
 	for range 40 {
 		s.commitWriter(x2)
 	}
 	s.requireCommittedValue(0, x)
 	s.restartNode(nodeX)
 	s.restartNode(nodeY)
+	s.requireStopped(nodeX, nodeY)
+	s.wipeDisks(nodeX, nodeY)
 	s.runFor(progressTimeout)
 	if !s.getStatus(nodeX).IsSettled {
 		t.Fatal("X does not lead the recovered shard")
@@ -258,12 +249,11 @@ func (s *scenario) returnAfterFalseDeclaration() {
 func TestNewestReplicaRefusesRecovery(t *testing.T) {
 	s := newLossScenario(t)
 	s.returnAfterFalseDeclaration()
-	if err := s.cluster.GetNode(nodeX).GetEngine().ForceRecovery(shardX, engine.RecoveryOptions{}); err != nil {
-		t.Fatalf("the group cannot continue from the only log with the commit: %v", err)
-	}
+	s.recoverAt(nodeX)
 	s.requireCommittedValue(1, x)
 }
 
+// Z crashes before its store has the descriptor of the plan.
 func TestForcedDescriptorAnnouncedEarly(t *testing.T) {
 	s := newLossScenario(t)
 	s.commitWriter(x)
@@ -273,12 +263,10 @@ func TestForcedDescriptorAnnouncedEarly(t *testing.T) {
 	s.runFor(time.Second)
 	survivor := s.cluster.GetNode(nodeZ)
 	survivor.StallStore(progressTimeout)
-	s.forceRecovery(nodeZ, shardX)
+	s.recoverAt(nodeZ)
 	s.runFor(time.Second)
 	s.cloneDisks(nodeZ)()
 	survivor.StallStore(0)
-	s.runFor(time.Second)
-	s.forceRecovery(nodeZ, shardX)
 	s.requireCommittedValue(1, x)
 }
 
@@ -289,7 +277,7 @@ func TestRecoveryAcceptsLaterLoss(t *testing.T) {
 		s.wipeDisks(lossMembers...)
 		s.runFor(progressTimeout)
 		s.requireLossReported(shardX)
-		s.forceRecovery(nodeX, shardX)
+		s.recoverAt(nodeX)
 		s.runFor(stepTimeout)
 		s.waitUntilSettled()
 	}
@@ -307,7 +295,7 @@ func TestRecoveredCoordinatorRepeatsTerm(t *testing.T) {
 	earlier.commitTransaction()
 	s.wipeDisks(nodeA, nodeY, nodeZ)
 	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.hasLoss(nodeA, coordinatorA) }), "A reports no loss")
-	s.forceRecovery(nodeA, coordinatorA)
+	s.recoverAt(nodeA)
 	s.runFor(stepTimeout)
 	if term := s.getStatus(nodeA).Progress[coordinatorA].LastServedTerm; term <= uint64(earlierID.Term) {
 		t.Fatalf("the coordinator serves in term %d after transaction %s", term, earlierID)

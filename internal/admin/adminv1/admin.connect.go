@@ -83,9 +83,11 @@ const (
 	// AdminServiceDeclareCurrentProcedure is the fully-qualified name of the AdminService's
 	// DeclareCurrent RPC.
 	AdminServiceDeclareCurrentProcedure = "/fencetx.admin.v1.AdminService/DeclareCurrent"
-	// AdminServiceRecoverGroupProcedure is the fully-qualified name of the AdminService's RecoverGroup
-	// RPC.
-	AdminServiceRecoverGroupProcedure = "/fencetx.admin.v1.AdminService/RecoverGroup"
+	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
+	AdminServiceRecoverProcedure = "/fencetx.admin.v1.AdminService/Recover"
+	// AdminServiceRunRecoveryStepProcedure is the fully-qualified name of the AdminService's
+	// RunRecoveryStep RPC.
+	AdminServiceRunRecoveryStepProcedure = "/fencetx.admin.v1.AdminService/RunRecoveryStep"
 	// AdminServiceGetTopologyProcedure is the fully-qualified name of the AdminService's GetTopology
 	// RPC.
 	AdminServiceGetTopologyProcedure = "/fencetx.admin.v1.AdminService/GetTopology"
@@ -137,9 +139,10 @@ type AdminServiceClient interface {
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
 	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
 	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
-	// RecoverGroup makes one node's replica, or an empty one, the only replica of a group that has a loss or no
-	// leader. The commits that it lacks are lost, and the group's other replicas are deleted.
-	RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error)
+	// Recover plans a forced recovery, and carries it out if the request allows the plan.
+	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
+	// RunRecoveryStep makes the called node report, freeze or apply a plan, for another node's Recover.
+	RunRecoveryStep(context.Context, *connect.Request[RunRecoveryStepRequest]) (*connect.Response[RunRecoveryStepResponse], error)
 	// GetTopology returns the newest topology that the called node knows.
 	GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error)
 	// ChangeTopology commits at most one change towards a goal. Repeat it, at any node, until it is done.
@@ -276,10 +279,16 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
 			connect.WithClientOptions(opts...),
 		),
-		recoverGroup: connect.NewClient[RecoverGroupRequest, RecoverGroupResponse](
+		recover: connect.NewClient[RecoverRequest, RecoverResponse](
 			httpClient,
-			baseURL+AdminServiceRecoverGroupProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("RecoverGroup")),
+			baseURL+AdminServiceRecoverProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Recover")),
+			connect.WithClientOptions(opts...),
+		),
+		runRecoveryStep: connect.NewClient[RunRecoveryStepRequest, RunRecoveryStepResponse](
+			httpClient,
+			baseURL+AdminServiceRunRecoveryStepProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RunRecoveryStep")),
 			connect.WithClientOptions(opts...),
 		),
 		getTopology: connect.NewClient[GetTopologyRequest, GetTopologyResponse](
@@ -324,7 +333,8 @@ type adminServiceClient struct {
 	injectResourceFault *connect.Client[InjectResourceFaultRequest, InjectResourceFaultResponse]
 	injectSiteFault     *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
 	declareCurrent      *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
-	recoverGroup        *connect.Client[RecoverGroupRequest, RecoverGroupResponse]
+	recover             *connect.Client[RecoverRequest, RecoverResponse]
+	runRecoveryStep     *connect.Client[RunRecoveryStepRequest, RunRecoveryStepResponse]
 	getTopology         *connect.Client[GetTopologyRequest, GetTopologyResponse]
 	changeTopology      *connect.Client[ChangeTopologyRequest, ChangeTopologyResponse]
 	yieldLeadership     *connect.Client[YieldLeadershipRequest, YieldLeadershipResponse]
@@ -420,9 +430,14 @@ func (c *adminServiceClient) DeclareCurrent(ctx context.Context, req *connect.Re
 	return c.declareCurrent.CallUnary(ctx, req)
 }
 
-// RecoverGroup calls fencetx.admin.v1.AdminService.RecoverGroup.
-func (c *adminServiceClient) RecoverGroup(ctx context.Context, req *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error) {
-	return c.recoverGroup.CallUnary(ctx, req)
+// Recover calls fencetx.admin.v1.AdminService.Recover.
+func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error) {
+	return c.recover.CallUnary(ctx, req)
+}
+
+// RunRecoveryStep calls fencetx.admin.v1.AdminService.RunRecoveryStep.
+func (c *adminServiceClient) RunRecoveryStep(ctx context.Context, req *connect.Request[RunRecoveryStepRequest]) (*connect.Response[RunRecoveryStepResponse], error) {
+	return c.runRecoveryStep.CallUnary(ctx, req)
 }
 
 // GetTopology calls fencetx.admin.v1.AdminService.GetTopology.
@@ -480,9 +495,10 @@ type AdminServiceHandler interface {
 	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
 	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
 	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
-	// RecoverGroup makes one node's replica, or an empty one, the only replica of a group that has a loss or no
-	// leader. The commits that it lacks are lost, and the group's other replicas are deleted.
-	RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error)
+	// Recover plans a forced recovery, and carries it out if the request allows the plan.
+	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
+	// RunRecoveryStep makes the called node report, freeze or apply a plan, for another node's Recover.
+	RunRecoveryStep(context.Context, *connect.Request[RunRecoveryStepRequest]) (*connect.Response[RunRecoveryStepResponse], error)
 	// GetTopology returns the newest topology that the called node knows.
 	GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error)
 	// ChangeTopology commits at most one change towards a goal. Repeat it, at any node, until it is done.
@@ -615,10 +631,16 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceRecoverGroupHandler := connect.NewUnaryHandler(
-		AdminServiceRecoverGroupProcedure,
-		svc.RecoverGroup,
-		connect.WithSchema(adminServiceMethods.ByName("RecoverGroup")),
+	adminServiceRecoverHandler := connect.NewUnaryHandler(
+		AdminServiceRecoverProcedure,
+		svc.Recover,
+		connect.WithSchema(adminServiceMethods.ByName("Recover")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRunRecoveryStepHandler := connect.NewUnaryHandler(
+		AdminServiceRunRecoveryStepProcedure,
+		svc.RunRecoveryStep,
+		connect.WithSchema(adminServiceMethods.ByName("RunRecoveryStep")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceGetTopologyHandler := connect.NewUnaryHandler(
@@ -678,8 +700,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInjectSiteFaultHandler.ServeHTTP(w, r)
 		case AdminServiceDeclareCurrentProcedure:
 			adminServiceDeclareCurrentHandler.ServeHTTP(w, r)
-		case AdminServiceRecoverGroupProcedure:
-			adminServiceRecoverGroupHandler.ServeHTTP(w, r)
+		case AdminServiceRecoverProcedure:
+			adminServiceRecoverHandler.ServeHTTP(w, r)
+		case AdminServiceRunRecoveryStepProcedure:
+			adminServiceRunRecoveryStepHandler.ServeHTTP(w, r)
 		case AdminServiceGetTopologyProcedure:
 			adminServiceGetTopologyHandler.ServeHTTP(w, r)
 		case AdminServiceChangeTopologyProcedure:
@@ -767,8 +791,12 @@ func (UnimplementedAdminServiceHandler) DeclareCurrent(context.Context, *connect
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.DeclareCurrent is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) RecoverGroup(context.Context, *connect.Request[RecoverGroupRequest]) (*connect.Response[RecoverGroupResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.RecoverGroup is not implemented"))
+func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.Recover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RunRecoveryStep(context.Context, *connect.Request[RunRecoveryStepRequest]) (*connect.Response[RunRecoveryStepResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.RunRecoveryStep is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetTopology(context.Context, *connect.Request[GetTopologyRequest]) (*connect.Response[GetTopologyResponse], error) {

@@ -312,9 +312,11 @@ type ClusterStatus struct {
 	// The groups whose members differ from their placement, or that cannot replace a voter.
 	ChangingGroups []*GroupPlacement `protobuf:"bytes,50,rep,name=changing_groups,json=changingGroups,proto3" json:"changing_groups,omitempty"`
 	// Describes each loss of commits, unfinished restore and conflict between instances of the cluster.
-	DataProblems  []string `protobuf:"bytes,60,rep,name=data_problems,json=dataProblems,proto3" json:"data_problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DataProblems []string `protobuf:"bytes,60,rep,name=data_problems,json=dataProblems,proto3" json:"data_problems,omitempty"`
+	// The command that continues the groups which wait, and whether it can lose commits. Only the status command sets it.
+	RecoveryAdvice string `protobuf:"bytes,80,opt,name=recovery_advice,json=recoveryAdvice,proto3" json:"recovery_advice,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -478,6 +480,13 @@ func (x *ClusterStatus) GetDataProblems() []string {
 		return x.DataProblems
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetRecoveryAdvice() string {
+	if x != nil {
+		return x.RecoveryAdvice
+	}
+	return ""
 }
 
 type UnreachableNode struct {
@@ -672,8 +681,6 @@ type NodeStatus struct {
 	DetouredPeers []string `protobuf:"bytes,142,rep,name=detoured_peers,json=detouredPeers,proto3" json:"detoured_peers,omitempty"`
 	// The nodes that answer this one on no path. A ClusterStatus omits those that it lists as unreachable or draining.
 	SilentPeers []string `protobuf:"bytes,143,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
-	// By group name, the forced recoveries that the node knows or has begun.
-	ForcedRecoveries map[string]*ForcedRecovery `protobuf:"bytes,180,rep,name=forced_recoveries,json=forcedRecoveries,proto3" json:"forced_recoveries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A description of each injected clock fault, link fault and disk stall that is in effect.
 	InjectedFaults []string `protobuf:"bytes,181,rep,name=injected_faults,json=injectedFaults,proto3" json:"injected_faults,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -969,13 +976,6 @@ func (x *NodeStatus) GetSilentPeers() []string {
 	return nil
 }
 
-func (x *NodeStatus) GetForcedRecoveries() map[string]*ForcedRecovery {
-	if x != nil {
-		return x.ForcedRecoveries
-	}
-	return nil
-}
-
 func (x *NodeStatus) GetInjectedFaults() []string {
 	if x != nil {
 		return x.InjectedFaults
@@ -1141,12 +1141,6 @@ type ReplicaStatus struct {
 	IsEmpty bool `protobuf:"varint,66,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
 	// The replica has committed entries that its leader lacks.
 	IsDivergent bool `protobuf:"varint,67,opt,name=is_divergent,json=isDivergent,proto3" json:"is_divergent,omitempty"`
-	// The generation of a replica with the role "superseded", which is not that of its group.
-	SupersededGeneration *uint64 `protobuf:"varint,68,opt,name=superseded_generation,json=supersededGeneration,proto3,oneof" json:"superseded_generation,omitempty"`
-	// The superseded replica may have commits whose loss no operator has accepted.
-	IsConflicting bool `protobuf:"varint,69,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
-	// An operator has forced the replica's generation from this replica.
-	IsRecoverySource bool `protobuf:"varint,75,opt,name=is_recovery_source,json=isRecoverySource,proto3" json:"is_recovery_source,omitempty"`
 	// The last wall clock reading in the applied log; absent if there is none.
 	LogTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
 	// Present while the group refuses service because it has lost committed entries.
@@ -1339,27 +1333,6 @@ func (x *ReplicaStatus) GetIsDivergent() bool {
 	return false
 }
 
-func (x *ReplicaStatus) GetSupersededGeneration() uint64 {
-	if x != nil && x.SupersededGeneration != nil {
-		return *x.SupersededGeneration
-	}
-	return 0
-}
-
-func (x *ReplicaStatus) GetIsConflicting() bool {
-	if x != nil {
-		return x.IsConflicting
-	}
-	return false
-}
-
-func (x *ReplicaStatus) GetIsRecoverySource() bool {
-	if x != nil {
-		return x.IsRecoverySource
-	}
-	return false
-}
-
 func (x *ReplicaStatus) GetLogTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.LogTime
@@ -1423,405 +1396,6 @@ func (x *ReplicaStatus) GetIsDigestDisputed() bool {
 	return false
 }
 
-// LossEvidence is a node's proof that a group had committed entries which its log lacks.
-type LossEvidence struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Witness string                 `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
-	// The witness's wall clock when it received the evidence.
-	ReceiveTime   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=receive_time,json=receiveTime,proto3" json:"receive_time,omitempty"`
-	MinEntryCount uint64                 `protobuf:"varint,3,opt,name=min_entry_count,json=minEntryCount,proto3" json:"min_entry_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LossEvidence) Reset() {
-	*x = LossEvidence{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LossEvidence) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LossEvidence) ProtoMessage() {}
-
-func (x *LossEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LossEvidence.ProtoReflect.Descriptor instead.
-func (*LossEvidence) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *LossEvidence) GetWitness() string {
-	if x != nil {
-		return x.Witness
-	}
-	return ""
-}
-
-func (x *LossEvidence) GetReceiveTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.ReceiveTime
-	}
-	return nil
-}
-
-func (x *LossEvidence) GetMinEntryCount() uint64 {
-	if x != nil {
-		return x.MinEntryCount
-	}
-	return 0
-}
-
-// ForcedRecovery is what one node knows of the forced recoveries of a group.
-type ForcedRecovery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch of the last one, or 0.
-	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The node has begun another from its own replica.
-	IsPending     bool `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ForcedRecovery) Reset() {
-	*x = ForcedRecovery{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ForcedRecovery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ForcedRecovery) ProtoMessage() {}
-
-func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
-func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ForcedRecovery) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *ForcedRecovery) GetIsPending() bool {
-	if x != nil {
-		return x.IsPending
-	}
-	return false
-}
-
-type RecoverGroupRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Group  string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Node   string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	// GroupRecovery.generation. The request is refused if the group has been recovered since.
-	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The nodes that answered when node was selected. The request is refused if one no longer does.
-	ReachableNodes []string `protobuf:"bytes,5,rep,name=reachable_nodes,json=reachableNodes,proto3" json:"reachable_nodes,omitempty"`
-	// An operator has named node. Otherwise the request is refused if another reachable replica is better.
-	IsSourceNamed bool `protobuf:"varint,6,opt,name=is_source_named,json=isSourceNamed,proto3" json:"is_source_named,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverGroupRequest) Reset() {
-	*x = RecoverGroupRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverGroupRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverGroupRequest) ProtoMessage() {}
-
-func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
-func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *RecoverGroupRequest) GetTarget() *Target {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *RecoverGroupRequest) GetGroup() string {
-	if x != nil {
-		return x.Group
-	}
-	return ""
-}
-
-func (x *RecoverGroupRequest) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *RecoverGroupRequest) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *RecoverGroupRequest) GetReachableNodes() []string {
-	if x != nil {
-		return x.ReachableNodes
-	}
-	return nil
-}
-
-func (x *RecoverGroupRequest) GetIsSourceNamed() bool {
-	if x != nil {
-		return x.IsSourceNamed
-	}
-	return false
-}
-
-type RecoverGroupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverGroupResponse) Reset() {
-	*x = RecoverGroupResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverGroupResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverGroupResponse) ProtoMessage() {}
-
-func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
-func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
-}
-
-// RecoveryReport is the result of the recover command.
-type RecoveryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*GroupRecovery       `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoveryReport) Reset() {
-	*x = RecoveryReport{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoveryReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoveryReport) ProtoMessage() {}
-
-func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
-func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *RecoveryReport) GetGroups() []*GroupRecovery {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-type GroupRecovery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	// The node with the best reachable replica, or the one that starts an empty replica.
-	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// No reachable node has a commit of the group.
-	IsEmpty bool `protobuf:"varint,3,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
-	// Commits after this time may be lost, or all if it is absent.
-	LogTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=log_time,json=logTime,proto3" json:"log_time,omitempty"`
-	Loss        *LossEvidence          `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
-	IsRecovered bool                   `protobuf:"varint,6,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
-	// The best replica has a damaged checkpoint, so records of any age may be lost.
-	IsDamaged bool `protobuf:"varint,7,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	// The highest generation of the group that a node knew when node was selected.
-	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Unless empty, replicas of these nodes have different commits, and an operator must name the source.
-	ConflictingNodes []string `protobuf:"bytes,9,rep,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *GroupRecovery) Reset() {
-	*x = GroupRecovery{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupRecovery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupRecovery) ProtoMessage() {}
-
-func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
-func (*GroupRecovery) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *GroupRecovery) GetGroup() string {
-	if x != nil {
-		return x.Group
-	}
-	return ""
-}
-
-func (x *GroupRecovery) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *GroupRecovery) GetIsEmpty() bool {
-	if x != nil {
-		return x.IsEmpty
-	}
-	return false
-}
-
-func (x *GroupRecovery) GetLogTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.LogTime
-	}
-	return nil
-}
-
-func (x *GroupRecovery) GetLoss() *LossEvidence {
-	if x != nil {
-		return x.Loss
-	}
-	return nil
-}
-
-func (x *GroupRecovery) GetIsRecovered() bool {
-	if x != nil {
-		return x.IsRecovered
-	}
-	return false
-}
-
-func (x *GroupRecovery) GetIsDamaged() bool {
-	if x != nil {
-		return x.IsDamaged
-	}
-	return false
-}
-
-func (x *GroupRecovery) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *GroupRecovery) GetConflictingNodes() []string {
-	if x != nil {
-		return x.ConflictingNodes
-	}
-	return nil
-}
-
 // Usage is what transactions hold.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1845,7 +1419,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1431,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1444,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Usage) GetCoordinator() string {
@@ -1961,7 +1535,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +1547,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +1560,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Counters) GetCommits() uint64 {
@@ -2139,7 +1713,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +1725,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +1738,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcessStatus) GetPid() int32 {
@@ -2223,7 +1797,7 @@ type InjectClockFaultRequest struct {
 
 func (x *InjectClockFaultRequest) Reset() {
 	*x = InjectClockFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +1809,7 @@ func (x *InjectClockFaultRequest) String() string {
 func (*InjectClockFaultRequest) ProtoMessage() {}
 
 func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +1822,7 @@ func (x *InjectClockFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InjectClockFaultRequest) GetStep() *durationpb.Duration {
@@ -2280,7 +1854,7 @@ type InjectClockFaultResponse struct {
 
 func (x *InjectClockFaultResponse) Reset() {
 	*x = InjectClockFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +1866,7 @@ func (x *InjectClockFaultResponse) String() string {
 func (*InjectClockFaultResponse) ProtoMessage() {}
 
 func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +1879,7 @@ func (x *InjectClockFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectClockFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectClockFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 // InjectLinkFaultRequest replaces the fault of each selected link. A request that sets no fault heals them.
@@ -2323,7 +1897,7 @@ type InjectLinkFaultRequest struct {
 
 func (x *InjectLinkFaultRequest) Reset() {
 	*x = InjectLinkFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +1909,7 @@ func (x *InjectLinkFaultRequest) String() string {
 func (*InjectLinkFaultRequest) ProtoMessage() {}
 
 func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +1922,7 @@ func (x *InjectLinkFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InjectLinkFaultRequest) GetPeers() []string {
@@ -2387,7 +1961,7 @@ type InjectLinkFaultResponse struct {
 
 func (x *InjectLinkFaultResponse) Reset() {
 	*x = InjectLinkFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +1973,7 @@ func (x *InjectLinkFaultResponse) String() string {
 func (*InjectLinkFaultResponse) ProtoMessage() {}
 
 func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +1986,7 @@ func (x *InjectLinkFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectLinkFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectLinkFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type InjectDiskFaultRequest struct {
@@ -2425,7 +1999,7 @@ type InjectDiskFaultRequest struct {
 
 func (x *InjectDiskFaultRequest) Reset() {
 	*x = InjectDiskFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2011,7 @@ func (x *InjectDiskFaultRequest) String() string {
 func (*InjectDiskFaultRequest) ProtoMessage() {}
 
 func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2024,7 @@ func (x *InjectDiskFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InjectDiskFaultRequest) GetStall() *durationpb.Duration {
@@ -2468,7 +2042,7 @@ type InjectDiskFaultResponse struct {
 
 func (x *InjectDiskFaultResponse) Reset() {
 	*x = InjectDiskFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2054,7 @@ func (x *InjectDiskFaultResponse) String() string {
 func (*InjectDiskFaultResponse) ProtoMessage() {}
 
 func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2067,7 @@ func (x *InjectDiskFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectDiskFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectDiskFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type InjectSiteFaultRequest struct {
@@ -2511,7 +2085,7 @@ type InjectSiteFaultRequest struct {
 
 func (x *InjectSiteFaultRequest) Reset() {
 	*x = InjectSiteFaultRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2097,7 @@ func (x *InjectSiteFaultRequest) String() string {
 func (*InjectSiteFaultRequest) ProtoMessage() {}
 
 func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2110,7 @@ func (x *InjectSiteFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InjectSiteFaultRequest) GetSite() string {
@@ -2610,7 +2184,7 @@ type InjectSiteFaultResponse struct {
 
 func (x *InjectSiteFaultResponse) Reset() {
 	*x = InjectSiteFaultResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2196,7 @@ func (x *InjectSiteFaultResponse) String() string {
 func (*InjectSiteFaultResponse) ProtoMessage() {}
 
 func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2209,7 @@ func (x *InjectSiteFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectSiteFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectSiteFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type DeclareCurrentRequest struct {
@@ -2648,7 +2222,7 @@ type DeclareCurrentRequest struct {
 
 func (x *DeclareCurrentRequest) Reset() {
 	*x = DeclareCurrentRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2234,7 @@ func (x *DeclareCurrentRequest) String() string {
 func (*DeclareCurrentRequest) ProtoMessage() {}
 
 func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2247,7 @@ func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentRequest.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeclareCurrentRequest) GetGroup() string {
@@ -2692,7 +2266,7 @@ type DeclareCurrentResponse struct {
 
 func (x *DeclareCurrentResponse) Reset() {
 	*x = DeclareCurrentResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2278,7 @@ func (x *DeclareCurrentResponse) String() string {
 func (*DeclareCurrentResponse) ProtoMessage() {}
 
 func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2291,7 @@ func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCurrentResponse.ProtoReflect.Descriptor instead.
 func (*DeclareCurrentResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeclareCurrentResponse) GetGroups() []string {
@@ -2750,7 +2324,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2336,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2349,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -2867,7 +2441,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2453,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2466,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2945,7 +2519,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +2531,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +2544,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type GetTopologyResponse struct {
@@ -2986,7 +2560,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +2572,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +2585,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -3050,7 +2624,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +2636,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +2649,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -3115,7 +2689,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +2701,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +2714,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -3187,7 +2761,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +2773,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +2786,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -3230,7 +2804,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +2816,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,14 +2829,14 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/bootstrap.proto\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/bootstrap.proto\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1ffencetx/admin/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -3273,7 +2847,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\x9b\x01\n" +
 	"\x15GetSiteStatusResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12N\n" +
-	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xe0\a\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\x89\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -3297,7 +2871,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x10 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12I\n" +
 	"\x0fchanging_groups\x182 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x0echangingGroups\x12#\n" +
-	"\rdata_problems\x18< \x03(\tR\fdataProblems\"a\n" +
+	"\rdata_problems\x18< \x03(\tR\fdataProblems\x12'\n" +
+	"\x0frecovery_advice\x18P \x01(\tR\x0erecoveryAdvice\"a\n" +
 	"\x0fUnreachableNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -3307,7 +2882,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xc7\x0e\n" +
+	"waitingFor\"\xfe\f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3356,12 +2931,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
 	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12\"\n" +
-	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12`\n" +
-	"\x11forced_recoveries\x18\xb4\x01 \x03(\v22.fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntryR\x10forcedRecoveries\x12(\n" +
-	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x1ae\n" +
-	"\x15ForcedRecoveriesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.ForcedRecoveryR\x05value:\x028\x01J\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x04\b@\x10A\"v\n" +
+	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12(\n" +
+	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaultsJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x04\b@\x10A\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -3371,7 +2942,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xd6\t\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xad\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3396,10 +2967,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +
-	"\fis_divergent\x18C \x01(\bR\visDivergent\x128\n" +
-	"\x15superseded_generation\x18D \x01(\x04H\x00R\x14supersededGeneration\x88\x01\x01\x12%\n" +
-	"\x0eis_conflicting\x18E \x01(\bR\risConflicting\x12,\n" +
-	"\x12is_recovery_source\x18K \x01(\bR\x10isRecoverySource\x125\n" +
+	"\fis_divergent\x18C \x01(\bR\visDivergent\x125\n" +
 	"\blog_time\x18= \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
 	"\x04loss\x18> \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12C\n" +
 	"\raccepted_loss\x18? \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\facceptedLoss\x12\x1f\n" +
@@ -3409,43 +2977,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15is_checkpoint_damaged\x18G \x01(\bR\x13isCheckpointDamaged\x12!\n" +
 	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
 	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
-	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputedB\x18\n" +
-	"\x16_superseded_generation\"\x8f\x01\n" +
-	"\fLossEvidence\x12\x18\n" +
-	"\awitness\x18\x01 \x01(\tR\awitness\x12=\n" +
-	"\freceive_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vreceiveTime\x12&\n" +
-	"\x0fmin_entry_count\x18\x03 \x01(\x04R\rminEntryCount\"O\n" +
-	"\x0eForcedRecovery\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x1d\n" +
-	"\n" +
-	"is_pending\x18\x02 \x01(\bR\tisPending\"\xe2\x01\n" +
-	"\x13RecoverGroupRequest\x120\n" +
-	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x12'\n" +
-	"\x0freachable_nodes\x18\x05 \x03(\tR\x0ereachableNodes\x12&\n" +
-	"\x0fis_source_named\x18\x06 \x01(\bR\risSourceNamed\"\x16\n" +
-	"\x14RecoverGroupResponse\"I\n" +
-	"\x0eRecoveryReport\x127\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xce\x02\n" +
-	"\rGroupRecovery\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\x12\x19\n" +
-	"\bis_empty\x18\x03 \x01(\bR\aisEmpty\x125\n" +
-	"\blog_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\alogTime\x122\n" +
-	"\x04loss\x18\x05 \x01(\v2\x1e.fencetx.admin.v1.LossEvidenceR\x04loss\x12!\n" +
-	"\fis_recovered\x18\x06 \x01(\bR\visRecovered\x12\x1d\n" +
-	"\n" +
-	"is_damaged\x18\a \x01(\bR\tisDamaged\x12\x1e\n" +
-	"\n" +
-	"generation\x18\b \x01(\x04R\n" +
-	"generation\x12+\n" +
-	"\x11conflicting_nodes\x18\t \x03(\tR\x10conflictingNodes\"\x92\x02\n" +
+	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputed\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -3556,7 +3088,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\xe5\x11\n" +
+	"\x17YieldLeadershipResponse2\xbe\x12\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
@@ -3575,8 +3107,9 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fInjectDiskFault\x12(.fencetx.admin.v1.InjectDiskFaultRequest\x1a).fencetx.admin.v1.InjectDiskFaultResponse\x12r\n" +
 	"\x13InjectResourceFault\x12,.fencetx.admin.v1.InjectResourceFaultRequest\x1a-.fencetx.admin.v1.InjectResourceFaultResponse\x12f\n" +
 	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12c\n" +
-	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12]\n" +
-	"\fRecoverGroup\x12%.fencetx.admin.v1.RecoverGroupRequest\x1a&.fencetx.admin.v1.RecoverGroupResponse\x12_\n" +
+	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12N\n" +
+	"\aRecover\x12 .fencetx.admin.v1.RecoverRequest\x1a!.fencetx.admin.v1.RecoverResponse\x12f\n" +
+	"\x0fRunRecoveryStep\x12(.fencetx.admin.v1.RunRecoveryStepRequest\x1a).fencetx.admin.v1.RunRecoveryStepResponse\x12_\n" +
 	"\vGetTopology\x12$.fencetx.admin.v1.GetTopologyRequest\x1a%.fencetx.admin.v1.GetTopologyResponse\"\x03\x90\x02\x01\x12c\n" +
 	"\x0eChangeTopology\x12'.fencetx.admin.v1.ChangeTopologyRequest\x1a(.fencetx.admin.v1.ChangeTopologyResponse\x12f\n" +
 	"\x0fYieldLeadership\x12(.fencetx.admin.v1.YieldLeadershipRequest\x1a).fencetx.admin.v1.YieldLeadershipResponseB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
@@ -3593,7 +3126,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3608,163 +3141,156 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*ScrubStatus)(nil),                 // 10: fencetx.admin.v1.ScrubStatus
 	(*CertificateStatus)(nil),           // 11: fencetx.admin.v1.CertificateStatus
 	(*ReplicaStatus)(nil),               // 12: fencetx.admin.v1.ReplicaStatus
-	(*LossEvidence)(nil),                // 13: fencetx.admin.v1.LossEvidence
-	(*ForcedRecovery)(nil),              // 14: fencetx.admin.v1.ForcedRecovery
-	(*RecoverGroupRequest)(nil),         // 15: fencetx.admin.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),        // 16: fencetx.admin.v1.RecoverGroupResponse
-	(*RecoveryReport)(nil),              // 17: fencetx.admin.v1.RecoveryReport
-	(*GroupRecovery)(nil),               // 18: fencetx.admin.v1.GroupRecovery
-	(*Usage)(nil),                       // 19: fencetx.admin.v1.Usage
-	(*Counters)(nil),                    // 20: fencetx.admin.v1.Counters
-	(*ProcessStatus)(nil),               // 21: fencetx.admin.v1.ProcessStatus
-	(*InjectClockFaultRequest)(nil),     // 22: fencetx.admin.v1.InjectClockFaultRequest
-	(*InjectClockFaultResponse)(nil),    // 23: fencetx.admin.v1.InjectClockFaultResponse
-	(*InjectLinkFaultRequest)(nil),      // 24: fencetx.admin.v1.InjectLinkFaultRequest
-	(*InjectLinkFaultResponse)(nil),     // 25: fencetx.admin.v1.InjectLinkFaultResponse
-	(*InjectDiskFaultRequest)(nil),      // 26: fencetx.admin.v1.InjectDiskFaultRequest
-	(*InjectDiskFaultResponse)(nil),     // 27: fencetx.admin.v1.InjectDiskFaultResponse
-	(*InjectSiteFaultRequest)(nil),      // 28: fencetx.admin.v1.InjectSiteFaultRequest
-	(*InjectSiteFaultResponse)(nil),     // 29: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),       // 30: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),      // 31: fencetx.admin.v1.DeclareCurrentResponse
-	(*TopologyChange)(nil),              // 32: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 33: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 34: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 35: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 36: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 37: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 38: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 39: fencetx.admin.v1.YieldLeadershipResponse
-	nil,                                 // 40: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
-	(*Target)(nil),                      // 41: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 42: google.protobuf.Duration
-	(*Histogram)(nil),                   // 43: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 44: fencetx.admin.v1.HotRecord
-	(*DirectoryStatus)(nil),             // 45: fencetx.admin.v1.DirectoryStatus
-	(*timestamppb.Timestamp)(nil),       // 46: google.protobuf.Timestamp
-	(*BootstrapRequest)(nil),            // 47: fencetx.admin.v1.BootstrapRequest
-	(*GetBootstrapReportRequest)(nil),   // 48: fencetx.admin.v1.GetBootstrapReportRequest
-	(*ApplyBootstrapPlanRequest)(nil),   // 49: fencetx.admin.v1.ApplyBootstrapPlanRequest
-	(*GetOverviewRequest)(nil),          // 50: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 51: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 52: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 53: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 54: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 55: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 56: fencetx.admin.v1.InjectResourceFaultRequest
-	(*BootstrapResponse)(nil),           // 57: fencetx.admin.v1.BootstrapResponse
-	(*GetBootstrapReportResponse)(nil),  // 58: fencetx.admin.v1.GetBootstrapReportResponse
-	(*ApplyBootstrapPlanResponse)(nil),  // 59: fencetx.admin.v1.ApplyBootstrapPlanResponse
-	(*GetOverviewResponse)(nil),         // 60: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 61: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 62: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 63: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 64: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 65: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 66: fencetx.admin.v1.InjectResourceFaultResponse
+	(*Usage)(nil),                       // 13: fencetx.admin.v1.Usage
+	(*Counters)(nil),                    // 14: fencetx.admin.v1.Counters
+	(*ProcessStatus)(nil),               // 15: fencetx.admin.v1.ProcessStatus
+	(*InjectClockFaultRequest)(nil),     // 16: fencetx.admin.v1.InjectClockFaultRequest
+	(*InjectClockFaultResponse)(nil),    // 17: fencetx.admin.v1.InjectClockFaultResponse
+	(*InjectLinkFaultRequest)(nil),      // 18: fencetx.admin.v1.InjectLinkFaultRequest
+	(*InjectLinkFaultResponse)(nil),     // 19: fencetx.admin.v1.InjectLinkFaultResponse
+	(*InjectDiskFaultRequest)(nil),      // 20: fencetx.admin.v1.InjectDiskFaultRequest
+	(*InjectDiskFaultResponse)(nil),     // 21: fencetx.admin.v1.InjectDiskFaultResponse
+	(*InjectSiteFaultRequest)(nil),      // 22: fencetx.admin.v1.InjectSiteFaultRequest
+	(*InjectSiteFaultResponse)(nil),     // 23: fencetx.admin.v1.InjectSiteFaultResponse
+	(*DeclareCurrentRequest)(nil),       // 24: fencetx.admin.v1.DeclareCurrentRequest
+	(*DeclareCurrentResponse)(nil),      // 25: fencetx.admin.v1.DeclareCurrentResponse
+	(*TopologyChange)(nil),              // 26: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 27: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 28: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 29: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 30: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 31: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 32: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 33: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 34: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 35: google.protobuf.Duration
+	(*Histogram)(nil),                   // 36: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 37: fencetx.admin.v1.HotRecord
+	(*DirectoryStatus)(nil),             // 38: fencetx.admin.v1.DirectoryStatus
+	(*timestamppb.Timestamp)(nil),       // 39: google.protobuf.Timestamp
+	(*LossEvidence)(nil),                // 40: fencetx.admin.v1.LossEvidence
+	(*BootstrapRequest)(nil),            // 41: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 42: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 43: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 44: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 45: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 46: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 47: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 48: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 49: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 50: fencetx.admin.v1.InjectResourceFaultRequest
+	(*RecoverRequest)(nil),              // 51: fencetx.admin.v1.RecoverRequest
+	(*RunRecoveryStepRequest)(nil),      // 52: fencetx.admin.v1.RunRecoveryStepRequest
+	(*BootstrapResponse)(nil),           // 53: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 54: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 55: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 56: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 57: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 58: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 59: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 60: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 61: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 62: fencetx.admin.v1.InjectResourceFaultResponse
+	(*RecoverResponse)(nil),             // 63: fencetx.admin.v1.RecoverResponse
+	(*RunRecoveryStepResponse)(nil),     // 64: fencetx.admin.v1.RunRecoveryStepResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	41, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	34, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	42, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	42, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	35, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	35, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	42, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
-	19, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
-	19, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
-	20, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
+	35, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	13, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
+	13, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
+	14, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	33, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	42, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	27, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	35, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	19, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	20, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	21, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	43, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	44, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	13, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	14, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	15, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	36, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	37, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
 	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	45, // 24: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
-	42, // 25: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	40, // 26: fencetx.admin.v1.NodeStatus.forced_recoveries:type_name -> fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry
-	46, // 27: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	46, // 28: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	13, // 29: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	13, // 30: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	46, // 31: fencetx.admin.v1.LossEvidence.receive_time:type_name -> google.protobuf.Timestamp
-	41, // 32: fencetx.admin.v1.RecoverGroupRequest.target:type_name -> fencetx.admin.v1.Target
-	18, // 33: fencetx.admin.v1.RecoveryReport.groups:type_name -> fencetx.admin.v1.GroupRecovery
-	46, // 34: fencetx.admin.v1.GroupRecovery.log_time:type_name -> google.protobuf.Timestamp
-	13, // 35: fencetx.admin.v1.GroupRecovery.loss:type_name -> fencetx.admin.v1.LossEvidence
-	42, // 36: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	42, // 37: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	42, // 38: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	42, // 39: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	42, // 40: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	42, // 41: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	42, // 42: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	22, // 43: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 44: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 45: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	32, // 46: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	33, // 47: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	32, // 48: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	32, // 49: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	32, // 50: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	14, // 51: fencetx.admin.v1.NodeStatus.ForcedRecoveriesEntry.value:type_name -> fencetx.admin.v1.ForcedRecovery
-	0,  // 52: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 53: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 54: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	47, // 55: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
-	48, // 56: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
-	49, // 57: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
-	50, // 58: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	51, // 59: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	52, // 60: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	53, // 61: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	54, // 62: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	55, // 63: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	22, // 64: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	24, // 65: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	26, // 66: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	56, // 67: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	28, // 68: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	30, // 69: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	15, // 70: fencetx.admin.v1.AdminService.RecoverGroup:input_type -> fencetx.admin.v1.RecoverGroupRequest
-	34, // 71: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	36, // 72: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	38, // 73: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 74: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 75: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 76: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	57, // 77: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
-	58, // 78: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
-	59, // 79: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
-	60, // 80: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	61, // 81: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	62, // 82: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	63, // 83: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	64, // 84: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	65, // 85: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	23, // 86: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	25, // 87: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	27, // 88: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	66, // 89: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	29, // 90: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	31, // 91: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	16, // 92: fencetx.admin.v1.AdminService.RecoverGroup:output_type -> fencetx.admin.v1.RecoverGroupResponse
-	35, // 93: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	37, // 94: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	39, // 95: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	74, // [74:96] is the sub-list for method output_type
-	52, // [52:74] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	38, // 24: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
+	35, // 25: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	39, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	39, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	40, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	40, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	35, // 30: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	35, // 31: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	35, // 32: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	35, // 33: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	35, // 34: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	35, // 35: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	35, // 36: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	16, // 37: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 38: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 39: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	26, // 40: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	27, // 41: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	26, // 42: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	26, // 43: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	26, // 44: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 45: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 46: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 47: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	41, // 48: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	42, // 49: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	43, // 50: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	44, // 51: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	45, // 52: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	46, // 53: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	47, // 54: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	48, // 55: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	49, // 56: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	16, // 57: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 58: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 59: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	50, // 60: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	22, // 61: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	24, // 62: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
+	51, // 63: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
+	52, // 64: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
+	28, // 65: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	30, // 66: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	32, // 67: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 68: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 69: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 70: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	53, // 71: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	54, // 72: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	55, // 73: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	56, // 74: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	57, // 75: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	58, // 76: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	59, // 77: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	60, // 78: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	61, // 79: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	17, // 80: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	19, // 81: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	21, // 82: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	62, // 83: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	23, // 84: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	25, // 85: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
+	63, // 86: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
+	64, // 87: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
+	29, // 88: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	31, // 89: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	33, // 90: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3776,9 +3302,9 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	file_fencetx_admin_v1_directory_proto_init()
 	file_fencetx_admin_v1_inspect_proto_init()
 	file_fencetx_admin_v1_load_proto_init()
-	file_fencetx_admin_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_fencetx_admin_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_fencetx_admin_v1_admin_proto_msgTypes[28].OneofWrappers = []any{
+	file_fencetx_admin_v1_recovery_proto_init()
+	file_fencetx_admin_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fencetx_admin_v1_admin_proto_msgTypes[22].OneofWrappers = []any{
 		(*InjectSiteFaultRequest_Clock)(nil),
 		(*InjectSiteFaultRequest_Link)(nil),
 		(*InjectSiteFaultRequest_Disk)(nil),
@@ -3789,7 +3315,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

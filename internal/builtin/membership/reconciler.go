@@ -24,8 +24,6 @@ type Reconciler struct {
 	ReplacementDelay time.Duration
 	// MayAddLearner is false while the node has reached its limit on copies.
 	MayAddLearner bool
-	// MayShareSite reports a forced recovery that only the leader's site has answered.
-	MayShareSite bool
 }
 
 // Step is the result of Reconciler.PlanStep. The zero value means that the group has its placement.
@@ -65,7 +63,7 @@ func (r *Reconciler) PlanStep() Step {
 		return r.promoteLearner(goal)
 	case len(absent) > 0:
 		return Step{WaitReason: fmt.Sprintf("node %s is copying other groups", r.getName(r.Leader))}
-	case d.Generation != 0 && len(goal) > 1 && len(d.Voters) > len(goal):
+	case d.IsRecovered() && len(goal) > 1 && len(d.Voters) > len(goal):
 		// The two voters of one site would be a quorum.
 		return r.demoteVoter(r.selectOutgoing(d.Voters, goal))
 	default:
@@ -85,7 +83,7 @@ func (r *Reconciler) needsReplacement(id ident.NodeID) bool {
 }
 
 // selectGoal returns at most ReplicaCount nodes on distinct sites, in order of preference for the leadership. It
-// keeps a voter that does not answer unless another node can replace it. With MayShareSite, the only site has two.
+// keeps a voter that does not answer unless another node can replace it.
 func (r *Reconciler) selectGoal() (goal []ident.NodeID) {
 	d, layout := &r.Descriptor, r.Topology
 	addNodes := func(nodes []ident.NodeID, isEligible func(ident.NodeID) bool) {
@@ -106,12 +104,6 @@ func (r *Reconciler) selectGoal() (goal []ident.NodeID) {
 		goal = r.addSubstitute(goal)
 	}
 	addNodes(d.Voters, func(ident.NodeID) bool { return true })
-	if len(goal) == 1 && r.MayShareSite {
-		candidates := excludeNodes(slices.Concat(d.ListMembers(), layout.Sites[layout.GetNode(r.Leader).Site].Nodes), goal...)
-		if second := findNode(candidates, isUsable); second != 0 {
-			return append(goal, second)
-		}
-	}
 	// The conversion puts the index -1, of a site outside the placement, last.
 	getRank := func(id ident.NodeID) uint { return uint(layout.FindSiteIndex(d.Placement, layout.GetNode(id).Site)) }
 	slices.SortFunc(goal, func(left, right ident.NodeID) int {

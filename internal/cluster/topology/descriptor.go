@@ -11,8 +11,10 @@ import (
 const (
 	// originBits bounds Descriptor.Origin. The list of changes has at most 1 MiB.
 	originBits = 20
-	// replacedFlag, in the encoding of Origin, reports that Replaced ends the descriptor.
+	// replacedFlag, in the encoding of Origin, reports a list of integers that is no longer used.
 	replacedFlag = 1 << originBits
+	// minimumsFlag, in the encoding of Origin, reports that MinLog and MinTerm end the descriptor.
+	minimumsFlag = replacedFlag << 1
 	// maxEpoch keeps GetVersion within 62 bits.
 	maxEpoch = 1<<42 - 1
 	// maxMemberCount bounds each list of a Descriptor.
@@ -22,6 +24,9 @@ const (
 // HashRange is the half-open interval [Lower, Upper) of the 32-bit hashes of a site's record names.
 type HashRange struct{ Lower, Upper uint64 }
 
+// LogPosition identifies an entry of a group's log. The zero value precedes every entry.
+type LogPosition struct{ Term, Index uint64 }
+
 // Descriptor is the committed membership of one group. The group changes it by an entry in its own log. It is
 // immutable: its slices are shared.
 type Descriptor struct {
@@ -29,11 +34,13 @@ type Descriptor struct {
 	Epoch uint64
 	// Origin is, in epoch 0, the version of the topology that last changed the voters. It is 0 in later epochs.
 	Origin uint64
-	// Generation is the epoch of the last forced recovery, or 0. Logs of different generations may conflict.
+	// Generation is the epoch of the last forced recovery that may have lost commits of the group, or 0. Logs of
+	// different generations may conflict.
 	Generation uint64
-	// Replaced has, in ascending order, the earlier generations that operators have given up for Generation. It is
-	// empty below cluster version 5.
-	Replaced []uint64
+	// MinLog is the end of the log from which the last forced recovery continued. No shorter log wins an election.
+	MinLog LogPosition
+	// MinTerm exceeds the terms of earlier generations. An operator has accepted the loss of entries below it.
+	MinTerm uint64
 	// Voters are in order of preference for the leadership.
 	Voters []ident.NodeID
 	// Learners receive the log and count in no quorum.
@@ -65,6 +72,15 @@ func (d *Descriptor) HasVoter(node ident.NodeID) bool { return slices.Contains(d
 func (d *Descriptor) HasMember(node ident.NodeID) bool {
 	return d.HasVoter(node) || slices.Contains(d.Learners, node)
 }
+
+// HasSoleVoter reports that a replicated group would commit with one copy. Only data of a cluster version below 8 has
+// such a descriptor, and the group waits for a forced recovery.
+func (d *Descriptor) HasSoleVoter() bool { return len(d.Voters) == 1 && len(d.Placement) > 1 }
+
+// IsRecovered reports whether a forced recovery has ever chosen the group's voters.
+func (d *Descriptor) IsRecovered() bool { return d.Generation != 0 || d.hasMinimums() }
+
+func (d *Descriptor) hasMinimums() bool { return d.MinLog != LogPosition{} || d.MinTerm != 0 }
 
 // IsStable reports that the group has ReplicaCount voters and no learner.
 func (d *Descriptor) IsStable() bool { return len(d.Voters) == ReplicaCount && len(d.Learners) == 0 }
@@ -139,8 +155,8 @@ func GetNodes(r *wire.Reader) []ident.NodeID {
 // PutDescriptor encodes d. The encoding is part of the disk and wire formats.
 func PutDescriptor(w *wire.Writer, d *Descriptor) {
 	w.PutUint(d.Epoch)
-	if len(d.Replaced) > 0 {
-		w.PutUint(d.Origin | replacedFlag)
+	if d.hasMinimums() {
+		w.PutUint(d.Origin | minimumsFlag)
 	} else {
 		w.PutUint(d.Origin)
 	}
@@ -150,8 +166,10 @@ func PutDescriptor(w *wire.Writer, d *Descriptor) {
 	PutNodes(w, d.Placement)
 	w.PutUint(d.HashRange.Lower)
 	w.PutUint(d.HashRange.Upper)
-	if len(d.Replaced) > 0 {
-		wire.PutList(w, d.Replaced, (*wire.Writer).PutUint)
+	if d.hasMinimums() {
+		w.PutUint(d.MinLog.Term)
+		w.PutUint(d.MinLog.Index)
+		w.PutUint(d.MinTerm)
 	}
 }
 
@@ -160,8 +178,13 @@ func GetDescriptor(r *wire.Reader) Descriptor {
 	d := Descriptor{Epoch: r.GetUint(), Origin: r.GetUint(), Generation: r.GetUint(), Voters: GetNodes(r), Learners: GetNodes(r),
 		Placement: GetNodes(r), HashRange: HashRange{Lower: r.GetUint(), Upper: r.GetUint()}}
 	if d.Origin&replacedFlag != 0 {
-		d.Origin, d.Replaced = d.Origin&^replacedFlag, wire.GetList(r, (*wire.Reader).GetUint)
+		wire.GetList(r, (*wire.Reader).GetUint)
 	}
+	if d.Origin&minimumsFlag != 0 {
+		d.MinLog = LogPosition{Term: r.GetUint(), Index: r.GetUint()}
+		d.MinTerm = r.GetUint()
+	}
+	d.Origin &^= replacedFlag | minimumsFlag
 	if d.Validate() != nil {
 		r.Fail()
 	}

@@ -57,10 +57,7 @@ func (s *stream) sendOutcomes() {
 	} else {
 		message.Releases, s.releases = s.releases, s.releases[:0]
 	}
-	// The shard inquires after a quarantine, as after a lost message.
-	if env := s.leader.env; !env.Quarantine.HasPeer(message.Coordinator, env.Routes.GetLeader(s.shard)) {
-		env.SendToLeader(s.shard, message)
-	}
+	s.leader.env.SendToLeader(s.shard, message)
 }
 
 func (s *stream) sendDueOutcomes(now time.Duration) {

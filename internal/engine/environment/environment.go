@@ -30,7 +30,6 @@ type Environment struct {
 	Revocations *revocation.Set
 	Links       *link.Outbox
 	Routes      *route.Table
-	Quarantine  *route.Quarantine
 	Gate        *admission.Gate
 	Timers      timer.Wheel
 	Counters    protocol.Counters

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// The stored table is evidenceVersion, a list with the Evidence of each group, and the host's clock offsets and source logs.
-	evidenceVersion = 1
+	// The stored table is evidenceVersion, a list with the Evidence of each group, and the lost nodes that have returned.
+	// Version 1 has unused fields after the list.
+	evidenceVersion = 2
 	// The table is written at most once per minStoreInterval, and a large one at most once per byte and storeDelayPerByte.
 	minStoreInterval  = 500 * time.Millisecond
 	storeDelayPerByte = 50 * time.Microsecond
@@ -29,25 +30,25 @@ func (t *Tracker) loadEvidence() error {
 	if !r.HasMore() {
 		return nil
 	}
-	if version := r.GetByte(); version != evidenceVersion {
+	version := r.GetByte()
+	if version == 0 || version > evidenceVersion {
 		return fmt.Errorf("format version is %d, expected %d", version, evidenceVersion)
 	}
 	t.evidence = wire.GetList(r, readEvidence)
-	t.host.ReadClockOffsets(r)
-	t.host.ReadSourceLogs(r)
+	if version == evidenceVersion {
+		t.readReturns(r)
+	}
 	return r.Err
 }
 
 func (t *Tracker) storeDueEvidence() {
 	now := t.config.Clock.GetElapsed()
-	t.isDirty = t.host.CompareClocks(t.members) || t.host.HasChangedSourceLogs() || t.isDirty
 	if !t.isDirty || now < t.nextStoreAt {
 		return
 	}
 	w := &wire.Writer{Data: []byte{evidenceVersion}}
 	wire.PutList(w, t.evidence, putEvidence)
-	t.host.PutClockOffsets(w)
-	t.host.PutSourceLogs(w)
+	t.putReturns(w)
 	t.host.WriteNodeRecord(w.Data)
 	t.isDirty, t.nextStoreAt = false, now+max(minStoreInterval, time.Duration(len(w.Data))*storeDelayPerByte)
 }
@@ -68,10 +69,6 @@ func (t *Tracker) setEvidence(group ident.GroupID, m Mark) {
 
 // handleMark handles the mark of a leader that serves.
 func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current Mark) {
-	if t.host.IsConflicting(group) {
-		t.reportConflict(leader, group, current)
-		return
-	}
 	switch held := t.getEvidence(group).Mark; {
 	case held != (Mark{}) && !held.isSameLeadership(current):
 		t.sendEvidence(leader, group, current.Nonce, *t.getEvidence(group))
@@ -97,20 +94,6 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 func (g *Guard) needsHistoryCheck() bool {
 	t := g.tracker
 	return t.config.Topology.GetNode(t.config.Self).IsRemoved && !g.isHistoryContained && !t.host.GetDescriptor(g.group).HasMember(t.config.Self)
-}
-
-// reportConflict stops a leader whose generation conflicts with the node's replica, unless the leader has a later
-// descriptor that resolves the conflict.
-func (t *Tracker) reportConflict(leader ident.NodeID, group ident.GroupID, current Mark) {
-	t.host.ConfirmDescriptor(group, leader)
-	if !t.host.IsDescriptorConfirmed(group) {
-		return
-	}
-	history := &t.findGuard(group).history
-	evidence := Evidence{Mark: history.getLastMark(), ReceivedAt: history.loggedAt}
-	// The leader takes the marks of earlier terms for accepted.
-	evidence.Term = max(evidence.Term, current.Term)
-	t.sendEvidence(leader, group, current.Nonce, evidence)
 }
 
 // handleReplacement handles a leader's statement that its history has checked and ends at current.

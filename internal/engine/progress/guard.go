@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -50,8 +49,6 @@ type Guard struct {
 	continuity    continuity
 	// isHistoryContained reports that a leader that serves has the history and the evidence of this former member.
 	isHistoryContained bool
-	// quarantined has the peers of the group in Config.Quarantine.
-	quarantined []quarantinedPeer
 	leadership
 }
 
@@ -65,8 +62,6 @@ type leadership struct {
 	unanswered   []ident.NodeID
 	witnessCount int
 	hasAskedAll  bool
-	// isIsolated reports that the leader waits for a second voter, and that no node which could be one answers.
-	isIsolated bool
 	// hasContinuousPeer reports a messageContinuity.
 	hasContinuousPeer bool
 	// proposedEvidence is the latest mark that the leader has proposed as evidence.
@@ -115,7 +110,7 @@ func (g *Guard) BecomeLeader(term uint64) {
 	t := g.tracker
 	g.leadership = leadership{state: stateWaiting, term: term, nonce: t.config.Random.Uint32()&^1 | 2, electedAt: t.config.Clock.GetElapsed()}
 	g.inheritContinuity()
-	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() || g.isSoleVoter() {
+	if g.needsEvidence || g.history.hasLoss() || g.needsAcceptance() || !g.isContinuous() {
 		g.resetWitnesses()
 	}
 	g.checkEvidence(t.config.Self, *t.getEvidence(g.group))
@@ -150,7 +145,7 @@ func (g *Guard) askRemainingNodes() {
 		return
 	}
 	t := g.tracker
-	g.unanswered = slices.DeleteFunc(slices.Clone(t.members), func(node ident.NodeID) bool { return node == t.config.Self })
+	g.unanswered = slices.DeleteFunc(slices.Clone(t.members), t.isExcludedWitness)
 	g.witnessCount, g.hasAskedAll = len(g.unanswered), true
 }
 
@@ -172,45 +167,9 @@ func (g *Guard) hasVerifiedLog() bool {
 	return !isUnresolved
 }
 
-func (g *Guard) isSoleVoter() bool { return len(g.tracker.host.GetDescriptor(g.group).Voters) == 1 }
-
-// awaitsSecondVoter reports that a commit would have one copy, and that no operator has accepted that or another node
-// can take a second.
-func (g *Guard) awaitsSecondVoter() bool {
-	host := g.tracker.host
-	isReplicated := len(host.GetDescriptor(g.group).Placement) > 1
-	return g.isSoleVoter() && isReplicated && (g.reachesCopyTarget() || !host.AllowsSingleCopy(g.group) || host.HasSecondNode(g.group))
-}
-
-// reachesCopyTarget counts the leader's own site only if no other has answered the operator.
-func (g *Guard) reachesCopyTarget() bool {
-	t, layout := g.tracker, g.tracker.config.Topology
-	return g.reachesOtherSite() || t.host.AllowsSingleCopy(g.group) && slices.ContainsFunc(layout.Sites[layout.GetNode(t.config.Self).Site].Nodes, g.reachesPeer)
-}
-
-func (g *Guard) reachesOtherSite() bool {
-	t, layout := g.tracker, g.tracker.config.Topology
-	return slices.ContainsFunc(t.listWitnesses(g.group), func(node ident.NodeID) bool {
-		return layout.GetNode(node).Site != layout.GetNode(t.config.Self).Site && g.reachesPeer(node)
-	})
-}
-
-func (g *Guard) reachesPeer(node ident.NodeID) bool {
-	return node != g.tracker.config.Self && !slices.Contains(g.unanswered, node) && !g.tracker.host.ProbeNode(node).IsSuspected
-}
-
-// listAwaitedNodes returns the silent nodes that a leader needs for their evidence, or else for a second copy.
-func (g *Guard) listAwaitedNodes() []ident.NodeID {
-	if !g.isIsolated || g.state != stateWaiting {
-		return g.listAwaitedWitnesses()
-	}
-	t := g.tracker
-	return slices.DeleteFunc(slices.Clone(t.host.GetDescriptor(g.group).Placement), func(node ident.NodeID) bool { return node == t.config.Self })
-}
-
 func (g *Guard) startServingIfAllowed() {
 	g.askRemainingNodes()
-	if !g.hasVerifiedLog() || g.awaitsSecondVoter() {
+	if !g.hasVerifiedLog() {
 		return
 	}
 	g.state, g.timedAt = stateServing, g.tracker.config.Clock.GetElapsed()
@@ -246,32 +205,10 @@ func (g *Guard) getPublishedMark() Mark {
 	return g.history.getLastMark()
 }
 
-// IsServedEntry is consensus.Config.IsServedEntry.
-func IsServedEntry(data []byte) bool {
-	return data[0] != formatTag || bytes.HasPrefix(data[1:], []byte{entryLeadership})
-}
-
-// findLoggedMark ignores the entries of leaders that did not serve, which make a log longer and add no commit.
-func (g *Guard) findLoggedMark() (last Mark, hasData bool) {
-	last, hasData = g.history.getLastMark(), g.hasMachineData || g.history.loggedAt != 0
-	last.Nonce = 0
-	for term, data := range g.tracker.host.IterateUnapplied(g.group) {
-		if data[0] != formatTag {
-			last.EntryCount, hasData = last.EntryCount+1, true
-		} else if bytes.HasPrefix(data[1:], []byte{entryLeadership}) {
-			last = Mark{Term: term}
-		}
-	}
-	if last.Term == 0 {
-		return Mark{}, hasData
-	}
-	return last, true
-}
-
 // checkEvidence reports whether the leader's history has the evidence of witness. Otherwise the leader is
 // deposed or the group has lost entries, and only a commit tells which.
 func (g *Guard) checkEvidence(witness ident.NodeID, evidence Evidence) bool {
-	if g.history.countMissing(evidence.Mark) == 0 {
+	if evidence.Term < g.tracker.host.GetDescriptor(g.group).MinTerm || g.history.countMissing(evidence.Mark) == 0 {
 		return true
 	}
 	g.stopServing()
@@ -316,7 +253,7 @@ func (g *Guard) runTimers() {
 	switch {
 	case g.term < g.history.minTerm:
 		g.tracker.host.RaiseTerm(g.group, g.history.minTerm)
-	case g.needsAcceptance() && g.hasHeardWitnesses():
+	case g.needsAcceptance():
 		g.proposeAcceptance()
 	case g.lacksAcceptance() && g.proposedEvidence == (Mark{}):
 		// The descriptor is the evidence. No history has the mark of a leader that has not served.
@@ -324,34 +261,32 @@ func (g *Guard) runTimers() {
 	case g.state == stateServing:
 		g.proposeDueTime()
 	default:
-		g.isIsolated = g.hasVerifiedLog() && g.awaitsSecondVoter() && !g.reachesCopyTarget()
 		g.sendQueries()
 		g.startServingIfAllowed()
 	}
 }
 
-// needsAcceptance reports that an operator has forced a generation from this replica, and that the log does not record that yet.
+// needsAcceptance reports that a plan has started the group's generation, and that the log does not record that yet.
 func (g *Guard) needsAcceptance() bool {
-	host := g.tracker.host
-	return host.IsForcedHere(g.group) && host.GetDescriptor(g.group).Generation > g.history.generation
+	d := g.tracker.host.GetDescriptor(g.group)
+	return d.MinTerm != 0 && d.Generation > g.history.generation
 }
 
-// lacksAcceptance reports that the replica from which the generation was forced is lost, or that its node has restarted
-// before the acceptance. An earlier release could omit the acceptance, but then changed the descriptor and served.
+// lacksAcceptance reports an unfinished recovery from a cluster version below 8, whose source may be lost. One from a
+// version below 5 could omit the acceptance, but then changed the descriptor and served.
 func (g *Guard) lacksAcceptance() bool {
 	d := g.tracker.host.GetDescriptor(g.group)
-	return d.Generation > g.history.generation && !g.needsAcceptance() && (d.Epoch == d.Generation || g.history.loggedAt == 0)
+	return d.MinTerm == 0 && d.Generation > g.history.generation && (d.Epoch == d.Generation || g.history.loggedAt == 0)
 }
 
 func (g *Guard) proposeAcceptance() {
-	g.stopServing()
 	if g.hasProposedAcceptance {
 		return
 	}
-	g.hasProposedAcceptance, g.continuity = true, continuity{isEstablished: true}
-	g.startQuarantine(g.unanswered)
-	w := beginEntry(entryAcceptance)
-	w.PutUint(g.tracker.host.GetDescriptor(g.group).Generation)
+	g.hasProposedAcceptance = true
+	d, w := g.tracker.host.GetDescriptor(g.group), beginEntry(entryRecovery)
+	w.PutUint(d.Generation)
+	w.PutUint(d.MinTerm)
 	g.proposeEntry(w)
 }
 

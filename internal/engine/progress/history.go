@@ -23,9 +23,9 @@ const (
 	formatTag = 0xFE
 	// maxLeaderships bounds a history. Evidence that is older than all of them counts as present.
 	maxLeaderships = 256
-	// termMargin is added to the highest known term when a loss is accepted. It covers lost terms of which
+	// TermMargin is added to the highest known term when a loss is accepted. It covers lost terms of which
 	// no reachable node has evidence, because a term is part of each transaction's ID.
-	termMargin = 1024
+	TermMargin = 1024
 )
 
 // The kinds of entries. Each follows formatTag.
@@ -36,8 +36,10 @@ const (
 	entryTime
 	// entryEvidence is a node and its Evidence.
 	entryEvidence
-	// entryAcceptance is the generation of a forced recovery.
+	// entryAcceptance is the generation of a forced recovery below cluster version 8.
 	entryAcceptance
+	// entryRecovery is the Generation and the MinTerm of a descriptor that a plan has started.
+	entryRecovery
 )
 
 // Mark identifies a committed prefix of a group's log. The zero value is the empty prefix.
@@ -53,8 +55,11 @@ func (m Mark) isSameLeadership(other Mark) bool {
 	return m.Term == other.Term && m.Nonce == other.Nonce
 }
 
-func (m Mark) isAfter(other Mark) bool {
-	return cmp.Or(cmp.Compare(m.Term, other.Term), cmp.Compare(m.EntryCount, other.EntryCount)) > 0
+func (m Mark) isAfter(other Mark) bool { return CompareMarks(m, other) > 0 }
+
+// CompareMarks orders marks by their position in a log.
+func CompareMarks(left, right Mark) int {
+	return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.EntryCount, right.EntryCount))
 }
 
 func putMark(w *wire.Writer, m Mark) {
@@ -158,12 +163,22 @@ func (h *history) applyEntry(term uint64, data []byte) error {
 			h.loss = quoted
 		}
 	case entryAcceptance:
-		*h = history{minTerm: max(term, h.loss.Term, h.minTerm) + termMargin, loggedAt: h.loggedAt,
+		*h = history{minTerm: max(term, h.loss.Term, h.minTerm) + TermMargin, loggedAt: h.loggedAt,
 			generation: r.GetUint(), acceptedLoss: h.loss}
+	case entryRecovery:
+		h.startGeneration(r.GetUint(), r.GetUint())
 	default:
 		r.Fail()
 	}
 	return r.Err
+}
+
+// startGeneration accepts only a loss that precedes the plan.
+func (h *history) startGeneration(generation, minTerm uint64) {
+	h.leaderships, h.generation, h.minTerm = nil, generation, minTerm
+	if h.loss.Term < minTerm {
+		h.acceptedLoss, h.loss = h.loss, Loss{}
+	}
 }
 
 func (h *history) addLeadership(first Mark) {

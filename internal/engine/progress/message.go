@@ -23,6 +23,8 @@ const (
 	messageContinuity
 	// messageIncarnation is a voter, and its incarnation as a restarted voter knows it.
 	messageIncarnation
+	// messageReturn is a lost node that has joined the generation.
+	messageReturn
 )
 
 const (
@@ -92,7 +94,6 @@ func (t *Tracker) EncodeSection(w *wire.Writer, to ident.NodeID) {
 
 // MergeSection implements link.Section. It ignores a message about a group that the node does not know yet.
 func (t *Tracker) MergeSection(r *wire.Reader, from ident.NodeID) {
-	t.peers[from].heardAt = t.config.Clock.GetElapsed()
 	for kind := r.GetByte(); kind != messageEnd && r.Err == nil; kind = r.GetByte() {
 		m := readMessage(r, kind)
 		if r.Err == nil && t.config.Topology.GetGroup(m.group) != nil {
@@ -119,6 +120,7 @@ type message struct {
 	nonce       uint32
 	evidence    Evidence
 	current     Mark
+	returned    ident.NodeID
 	voter       ident.NodeID
 	incarnation link.Incarnation
 }
@@ -136,6 +138,8 @@ func readMessage(r *wire.Reader, kind byte) (m message) {
 		m.evidence.Mark, m.current = readMark(r), readMark(r)
 	case messageIncarnation:
 		m.voter, m.incarnation = ident.NodeID(r.GetUint32()), link.Incarnation(r.GetFixed())
+	case messageReturn:
+		m.returned = ident.NodeID(r.GetUint32())
 	default:
 		r.Fail()
 	}
@@ -155,7 +159,10 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 		if g := t.findGuard(m.group); g != nil && g.state == stateWaiting && g.nonce == m.nonce {
 			g.hasContinuousPeer = g.hasContinuousPeer || t.host.GetDescriptor(m.group).HasVoter(from)
 		}
+	case messageReturn:
+		t.recordReturn(m.returned)
 	case messageQuery:
+		t.sendReturns(from, m.group)
 		if g := t.findGuard(m.group); g != nil {
 			g.sendContinuity(from, m.nonce)
 		}
@@ -166,7 +173,6 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 		t.sendEvidence(from, m.group, m.nonce, *t.getEvidence(m.group))
 	case messageEvidence:
 		if g := t.findGuard(m.group); g != nil {
-			g.recordProbeAnswer(from, m.nonce)
 			g.handleEvidence(from, m.nonce, m.evidence)
 		}
 	case messageReplacement:

@@ -10,7 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -31,8 +30,9 @@ type Config struct {
 	Logger          *slog.Logger
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
 	KnowsAllPeers func() bool
-	// Quarantine is written by the Tracker.
-	Quarantine *route.Quarantine
+	// GenerationNonce identifies the node's generation, whose plan has declared LostNodes lost.
+	GenerationNonce uint64
+	LostNodes       []ident.NodeID
 }
 
 // Tracker has the guards of a node's replicas, and the node's evidence of all groups. It is not safe for concurrent use.
@@ -49,6 +49,8 @@ type Tracker struct {
 	// createdGroups has the groups whose creation the node has seen, until their first replica starts.
 	createdGroups []ident.GroupID
 	topologyCheck topologyCheck
+	// returnedNodes has those of Config.LostNodes that are known to have joined the generation.
+	returnedNodes []ident.NodeID
 	evidenceTable
 }
 
@@ -58,8 +60,6 @@ type peer struct {
 	unsent wire.Writer
 	// nextGuard is the index from which the next frame takes its marks.
 	nextGuard int
-	// heardAt is the local time of the last frame from the peer, or 0.
-	heardAt time.Duration
 }
 
 // NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
@@ -110,7 +110,6 @@ func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guar
 
 // RemoveGuard forgets the guard of a replica that the host has stopped.
 func (t *Tracker) RemoveGuard(group ident.GroupID) {
-	t.config.Quarantine.SetPeers(group, nil)
 	t.guards = slices.DeleteFunc(t.guards, func(g *Guard) bool { return g.group == group })
 }
 
@@ -145,7 +144,7 @@ func (t *Tracker) listWitnesses(group ident.GroupID) (witnesses []ident.NodeID) 
 			}
 		}
 	}
-	return slices.DeleteFunc(witnesses, func(node ident.NodeID) bool { return node == t.config.Self })
+	return slices.DeleteFunc(witnesses, t.isExcludedWitness)
 }
 
 // HandleConnect reports that the link to node is connected.
@@ -162,6 +161,7 @@ func (t *Tracker) HandleConnect(node ident.NodeID) {
 		}
 	}
 	p.incarnation = incarnation
+	t.recordReturn(node)
 }
 
 // RunTimers must be called about ten times a second. Each call sends the leaders' marks to one of their fixed witnesses.
@@ -175,7 +175,6 @@ func (t *Tracker) RunTimers() {
 		if g.state != stateFollowing {
 			g.runTimers()
 		}
-		g.advanceQuarantine()
 		t.reportDivergence(g)
 		if t.config.Topology.GetNode(t.config.Self).IsRemoved && (g.isHistoryContained || t.host.GetDescriptor(g.group).HasVoter(t.config.Self)) {
 			// The removal of a node has followed the moves of all its replicas.
@@ -209,19 +208,13 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	}
 }
 
-// AwaitsSecondVoter reports whether the replica of a hosted group leads, and serves as soon as it has added a voter.
-func (t *Tracker) AwaitsSecondVoter(group ident.GroupID) bool {
-	g := t.findGuard(group)
-	return g.hasVerifiedLog() && g.awaitsSecondVoter()
-}
-
 // Status describes the history that one replica has applied.
 type Status struct {
 	// LoggedAt is the last wall clock reading in the log, in Unix seconds, or 0.
 	LoggedAt int64
 	// LastServedTerm is the term of the last leader that served, or 0.
 	LastServedTerm uint64
-	// LoggedMark is the last mark of the whole log, with the entries that are not applied. Its Nonce is 0.
+	// LoggedMark is the last mark of the whole log, with the entries that are not applied.
 	LoggedMark Mark
 	// HasData reports that the log or the checkpoint has an entry of a leader that served.
 	HasData bool
@@ -235,9 +228,7 @@ type Status struct {
 	HasBeenCurrent bool
 	// IsSettling reports that the other voters may still count the node's restart towards a quorum of restarts.
 	IsSettling bool
-	// IsAccepting reports a forced recovery whose acceptance has not committed yet.
-	IsAccepting bool
-	// AwaitedWitnesses has the silent nodes without whose evidence, or whose copy of the group, the leader does not serve.
+	// AwaitedWitnesses has the silent nodes without whose evidence the leader does not serve.
 	AwaitedWitnesses []ident.NodeID
 }
 
@@ -249,9 +240,9 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	}
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
 	g.advanceContinuity()
-	loggedMark, hasData := g.findLoggedMark()
+	summary := t.SummarizeLog(group)
 	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
-		LoggedMark: loggedMark, HasData: hasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
-		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedNodes(),
-		IsSettling: g.continuity.isSettling, IsAccepting: g.needsAcceptance()}
+		LoggedMark: summary.GetLastMark(), HasData: summary.HasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
+		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses(),
+		IsSettling: g.continuity.isSettling}
 }

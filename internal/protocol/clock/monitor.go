@@ -58,9 +58,8 @@ type Health struct {
 type peerClock struct {
 	heard          time.Duration
 	heardJumpCount uint64
-	// offsets are from the peer's last frame, and echo and wall are that frame's Sample.Echo and Sample.Wall.
+	// offsets are from the peer's last frame, and echo is that frame's Sample.Echo.
 	offsets, echo Offsets
-	wall          time.Duration
 	roundTrip     baseRoundTrip
 	// refusedSince is the local time of the first of the consecutive refused frames, if isRefused.
 	refusedSince time.Duration
@@ -136,7 +135,7 @@ func (c *Clock) Observe(peer ident.NodeID, sample Sample) bool {
 	}
 	state.heard, state.heardJumpCount = c.elapsed, c.jumpCount
 	state.offsets = Offsets{Fence: c.now.Sub(sample.Now), Elapsed: c.elapsed - sample.Elapsed, Wall: c.wall - sample.Wall}
-	state.echo, state.wall = sample.Echo, sample.Wall
+	state.echo = sample.Echo
 	state.roundTrip.recordSample(c.elapsed, state.offsets.Elapsed+state.echo.Elapsed)
 	state.measureRate(c.getReadings(), sample)
 	if state.isFarAhead() && (c.isConfirmed || c.hasRewound) && !c.usesWallClock && c.isLevelWithMajority() && !c.isLeadExplainedByPause(state) {
@@ -167,19 +166,6 @@ func (c *Clock) GetRoundTrip(peer ident.NodeID) (roundTrip time.Duration, isMeas
 	}
 	roundTrip = state.offsets.Elapsed + state.echo.Elapsed
 	return max(roundTrip, 0), roundTrip > -minRateEvidence && roundTrip < time.Minute
-}
-
-// GetPeerWallTime returns the wall clock reading in the last frame from peer, or 0, and the result of GetRoundTrip, which
-// is the longest duration unless it is measured.
-func (c *Clock) GetPeerWallTime(peer ident.NodeID) (reading, roundTrip time.Duration) {
-	state := c.monitor.peers[peer]
-	if state == nil {
-		return 0, 0
-	}
-	if roundTrip, isMeasured := c.GetRoundTrip(peer); isMeasured {
-		return state.wall, roundTrip
-	}
-	return state.wall, math.MaxInt64
 }
 
 func (p *peerClock) isFarAhead() bool { return -p.offsets.Fence > farThreshold }

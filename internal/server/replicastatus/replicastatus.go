@@ -1,5 +1,4 @@
-// Package replicastatus converts an engine's status to the messages from which the recover command selects a replica.
-// A node and the simulator share it.
+// Package replicastatus converts the state of replicas, and the plans that recover them, to the operator's messages.
 package replicastatus
 
 import (
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -17,16 +17,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// AddReplicas sets the instance, the replicas and the forced recoveries of node.
+// AddReplicas sets the instance, the replicas and the unfinished restore of node.
 func AddReplicas(node *adminv1.NodeStatus, status *engine.Status) {
 	node.Instance, node.AwaitedPeers = status.Instance.String(), status.Topology.GetNodeNames(status.AwaitedPeers)
+	node.UnfinishedRestore = status.UnfinishedRestore
 	for _, group := range status.Groups {
 		node.Replicas = append(node.Replicas, convertReplica(status, group))
-	}
-	node.ForcedRecoveries = map[string]*adminv1.ForcedRecovery{}
-	for _, state := range status.Recoveries {
-		name := status.Topology.GetGroup(state.Group).Name
-		node.ForcedRecoveries[name] = &adminv1.ForcedRecovery{Generation: state.Generation, IsPending: state.IsPending}
 	}
 }
 
@@ -39,7 +35,7 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(slices.Concat(group.WaitingFor, history.AwaitedWitnesses)),
 		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
 		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
-		IsRecoverySource: group.IsRecoverySource, WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
+		WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
 		LastTerm: cmp.Or(history.LoggedMark.Term, group.LastTerm), IsEmpty: group.IsCheckpointLost, IsDivergent: group.IsDivergent,
 		IsRefusing: history.IsRefusing, HasBeenCurrent: history.HasBeenCurrent, LogTime: convertUnixTime(history.LoggedAt),
 		Loss: convertLoss(layout, history.Loss), AcceptedLoss: convertLoss(layout, history.AcceptedLoss),
@@ -47,9 +43,6 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 	if !group.IsCheckpointDamaged {
 		replica.LastEntryCount = history.LoggedMark.EntryCount
 		replica.IsEmpty = !history.HasData
-	}
-	if group.Role == consensus.RoleSuperseded {
-		replica.SupersededGeneration, replica.IsConflicting = &group.Generation, group.IsConflicting
 	}
 	if leader := layout.GetNode(group.Leader); leader != nil {
 		replica.Leader = leader.Name
@@ -70,4 +63,25 @@ func convertUnixTime(seconds int64) *timestamppb.Timestamp {
 		return nil
 	}
 	return timestamppb.New(time.Unix(seconds, 0))
+}
+
+// ConvertRecovery names the groups and nodes of result.
+func ConvertRecovery(layout *topology.Topology, result recovery.Result) *adminv1.RecoverResponse {
+	plan := result.Plan
+	if plan == nil {
+		return &adminv1.RecoverResponse{}
+	}
+	response := &adminv1.RecoverResponse{
+		Generation: plan.Generation.String(), IsApplied: result.IsApplied, MayLoseCommits: plan.MayLoseCommits(),
+	}
+	for _, group := range plan.Groups {
+		voters := layout.GetNodeNames(group.Descriptor.Voters)
+		response.Groups = append(response.Groups, &adminv1.GroupRecovery{
+			Group: layout.GetGroup(group.ID).Name, Node: voters[0], SecondNode: voters[1],
+			MayLoseCommits: group.MayLoseCommits, IsEmpty: len(group.Kept) == 0, IsDamaged: group.IsCheckpointDamaged,
+			LogTime: convertUnixTime(group.LoggedAt), Loss: convertLoss(layout, group.Loss),
+			SetAsideNodes: layout.GetNodeNames(group.SetAside),
+		})
+	}
+	return response
 }

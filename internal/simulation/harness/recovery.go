@@ -1,62 +1,52 @@
 package harness
 
 import (
-	"slices"
+	"fmt"
 
-	"github.com/galloway-freight/fencetx/internal/admin"
-	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// Operator runs the steps of the recover command on the nodes that it reaches.
-type Operator struct{ nodes []*Node }
+// Recover runs the recover command with this running node at --url. No simulated time passes.
+func (n *Node) Recover(request recovery.Request) (recovery.Result, error) {
+	return recovery.Run(n.GetEngine().GetTopology(), request, n.BroadcastRecoveryStep)
+}
 
-// NewOperator returns an Operator that reaches those of nodes that run and have joined the cluster. It is valid until
-// simulated time passes.
-func NewOperator(nodes ...*Node) Operator {
-	var o Operator
-	for _, node := range nodes {
-		if node.IsRunning() && node.GetEngine().GetStatus().Instance.IsValid() {
-			o.nodes = append(o.nodes, node)
+// ListSilentNodes returns the members that do not answer this running node.
+func (n *Node) ListSilentNodes() (silent []ident.NodeID) {
+	for _, member := range n.GetEngine().GetTopology().ListMembers() {
+		if !n.reachesNode(member.ID) {
+			silent = append(silent, member.ID)
 		}
 	}
-	return o
+	return silent
 }
 
-func (n *Node) describeReplicas() *adminv1.NodeStatus {
-	status := n.GetEngine().GetStatus()
-	node := status.Topology.GetNode(n.id)
-	result := &adminv1.NodeStatus{Name: node.Name, Site: status.Topology.Sites[node.Site].Name}
-	replicastatus.AddReplicas(result, &status)
-	return result
+func (n *Node) reachesNode(id ident.NodeID) bool {
+	c := n.cluster
+	return c.GetNode(id).IsRunning() && (id == n.id || !c.GetLink(n.id, id).IsBlocked() && !c.GetLink(id, n.id).IsBlocked())
 }
 
-// PlanRecovery is admin.PlanRecovery for one group. It returns nil if the group needs no recovery, or no node answers.
-func (o Operator) PlanRecovery(group, sourceNode string) *adminv1.GroupRecovery {
-	if len(o.nodes) == 0 {
-		return nil
+// BroadcastRecoveryStep is the recovery.Broadcast of this node.
+func (n *Node) BroadcastRecoveryStep(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+	return container.ConvertSlice(nodes, func(id ident.NodeID) recovery.Answer {
+		if !n.reachesNode(id) {
+			return recovery.Answer{Err: fmt.Errorf("node %d is unreachable", id)}
+		}
+		return n.cluster.GetNode(id).runRecoveryStep(step)
+	})
+}
+
+func (n *Node) runRecoveryStep(step recovery.Step) recovery.Answer {
+	p, previous := n.process, n.disk.GetState().Generation
+	config := engine.Config{
+		Topology: n.topology, Self: n.id, Settings: n.cluster.config.Settings, Clock: &n.clock, Lifecycle: p.lifecycle, Wake: p.wakeLoop,
 	}
-	return append(admin.PlanRecovery([]string{group}, container.ConvertSlice(o.nodes, (*Node).describeReplicas), sourceNode), nil)[0]
-}
-
-// RecoverGroup starts a result of PlanRecovery, whose node the Operator must reach, unless that node refuses.
-// It accepts a single copy if it reaches only one site.
-func (o Operator) RecoverGroup(plan *adminv1.GroupRecovery, isSourceNamed bool) error {
-	request := &adminv1.RecoverGroupRequest{Group: plan.Group, Node: plan.Node, Generation: plan.Generation, IsSourceNamed: isSourceNamed}
-	statuses := container.ConvertSlice(o.nodes, (*Node).describeReplicas)
-	index := slices.IndexFunc(statuses, func(status *adminv1.NodeStatus) bool { return status.Name == plan.Node })
-	if err := admin.CheckRecovery(request, statuses[index], statuses); err != nil {
-		return err
+	report, err := engine.RecoveryNode{Config: config, Engine: p.engine, Freeze: n.Freeze, WithStorage: n.WithStorage}.RunStep(step)
+	if n.disk.GetState().Generation != previous {
+		n.restartEngine()
 	}
-	source := o.nodes[index].GetEngine()
-	return source.ForceRecovery(source.GetTopology().FindGroup(plan.Group).ID, engine.RecoveryOptions{
-		ReplacedGenerations: admin.ListConflictingGenerations(plan.Group, statuses), AllowsSingleCopy: !admin.HasSeveralSites(statuses),
-		HasSecondNode: len(statuses) > 1})
-}
-
-// HasPendingRecovery reports whether a recover command would still be waiting for a node's disk.
-func (o Operator) HasPendingRecovery(group string) bool {
-	return slices.ContainsFunc(o.nodes, func(node *Node) bool { return node.describeReplicas().ForcedRecoveries[group].GetIsPending() })
+	return recovery.Answer{Report: report, Err: err}
 }

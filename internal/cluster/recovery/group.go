@@ -1,0 +1,186 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// epochGap puts a planned descriptor above those in the log of a replica, whether or not they were committed.
+const epochGap = 1 << 20
+
+type locatedReplica struct {
+	node ident.NodeID
+	*Replica
+}
+
+// groupView is what the remaining nodes together know of one group.
+type groupView struct {
+	id        ident.GroupID
+	survivors []ident.NodeID
+	// newest is the newest descriptor that is known to be committed.
+	newest topology.Descriptor
+	// replicas has the best one first.
+	replicas []locatedReplica
+	// evidence has committed positions of the group. Each MinEntryCount is unused.
+	evidence []progress.Loss
+	maxTerm  uint64
+}
+
+func newGroupView(id ident.GroupID, initial topology.Descriptor, reports []Report, preferred ident.NodeID) *groupView {
+	v := &groupView{id: id, survivors: listNodes(reports), newest: initial}
+	for _, report := range reports {
+		if int(id) <= len(report.Groups) {
+			v.addReport(report.Node, report.Groups[id-1])
+		}
+	}
+	v.sortReplicas(preferred)
+	return v
+}
+
+func (v *groupView) addReport(node ident.NodeID, report GroupReport) {
+	if report.Descriptor.GetVersion() > v.newest.GetVersion() {
+		v.newest = report.Descriptor
+	}
+	v.maxTerm = max(v.maxTerm, report.Descriptor.MinTerm, report.Evidence.Term)
+	v.evidence = append(v.evidence, progress.Loss{Witness: node, Evidence: report.Evidence})
+	if r := report.Replica; r != nil {
+		v.replicas = append(v.replicas, locatedReplica{node, r})
+		v.evidence = append(v.evidence, r.Loss, progress.Loss{Witness: node, Evidence: r.Applied})
+		v.maxTerm = max(v.maxTerm, r.Term, r.MinTerm, r.Loss.Term)
+	}
+}
+
+// sortReplicas compares the entries of leaders that served before the logs' ends, because the entries of other leaders
+// make a log longer and add no commit. Logs of different generations are not comparable.
+func (v *groupView) sortReplicas(preferred ident.NodeID) {
+	isPreferred := map[uint64]bool{}
+	for _, r := range v.replicas {
+		isPreferred[r.Generation] = isPreferred[r.Generation] || r.node == preferred && r.HasData
+	}
+	slices.SortStableFunc(v.replicas, func(right, left locatedReplica) int {
+		return cmp.Or(compareBools(left.HasData, right.HasData),
+			compareBools(isPreferred[left.Generation], isPreferred[right.Generation]),
+			cmp.Compare(left.Generation, right.Generation),
+			compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged),
+			progress.CompareMarks(left.GetLastMark(), right.GetLastMark()),
+			comparePositions(left.Last, right.Last),
+			compareBools(left.isIntact(), right.isIntact()))
+	})
+}
+
+func comparePositions(left, right topology.LogPosition) int {
+	return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
+}
+
+// getSource returns the best replica, or an empty one on no node.
+func (v *groupView) getSource() locatedReplica {
+	if len(v.replicas) == 0 {
+		return locatedReplica{Replica: &Replica{}}
+	}
+	return v.replicas[0]
+}
+
+// findLoss returns the latest evidence that the source lacks, or the zero Loss.
+func (v *groupView) findLoss() (loss progress.Loss) {
+	for _, candidate := range v.evidence {
+		candidate.MinEntryCount = v.getSource().CountMissing(candidate.Mark)
+		if candidate.MinEntryCount > 0 && progress.CompareMarks(candidate.Mark, loss.Mark) > 0 {
+			loss = candidate
+		}
+	}
+	return loss
+}
+
+// listDescriptors returns those with which the group may have committed last. A quorum of one has logged the next.
+func (v *groupView) listDescriptors() []topology.Descriptor {
+	descriptors := []topology.Descriptor{v.newest}
+	for _, r := range v.replicas {
+		descriptors = append(descriptors, r.LoggedDescriptors...)
+	}
+	return slices.DeleteFunc(descriptors, func(d topology.Descriptor) bool { return d.GetVersion() < v.newest.GetVersion() })
+}
+
+// hasUnknownQuorum reports that some quorum has no remaining voter with a complete log.
+func (v *groupView) hasUnknownQuorum(d topology.Descriptor) bool {
+	unknownCount := len(d.Voters)
+	for _, r := range v.replicas {
+		if d.HasVoter(r.node) && !r.MayLackEntries {
+			unknownCount--
+		}
+	}
+	return unknownCount > len(d.Voters)/2
+}
+
+func (v *groupView) hasLostMember(d topology.Descriptor) bool {
+	return slices.ContainsFunc(d.ListMembers(), func(id ident.NodeID) bool { return !slices.Contains(v.survivors, id) })
+}
+
+// isDisputed reports data of another generation than the group's, which a recovery below cluster version 8 has left.
+func (v *groupView) isDisputed() bool {
+	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool { return r.Generation != v.newest.Generation })
+}
+
+// omitsLaterLog reports a replica that is no source only because of its checkpoint, and that may have more commits.
+func (v *groupView) omitsLaterLog() bool {
+	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool {
+		return r.IsCheckpointDamaged && comparePositions(r.Last, v.getSource().Last) > 0
+	})
+}
+
+// lacksCommits reports that the remaining replicas together may not have every commit.
+func (v *groupView) lacksCommits() bool {
+	return slices.ContainsFunc(v.listDescriptors(), v.hasUnknownQuorum) ||
+		v.findLoss().Witness != 0 ||
+		v.getSource().IsCheckpointDamaged ||
+		v.isDisputed()
+}
+
+func (v *groupView) needsRecovery() bool {
+	return v.lacksCommits() || slices.ContainsFunc(v.listDescriptors(), v.hasLostMember) || v.newest.HasSoleVoter()
+}
+
+func (v *groupView) planGroup(hosts *hostSelector) GroupPlan {
+	source := v.getSource()
+	plan := GroupPlan{ID: v.id, Descriptor: v.newest, Loss: v.findLoss(), LoggedAt: source.Applied.ReceivedAt}
+	plan.MayLoseCommits = v.lacksCommits() || v.omitsLaterLog()
+	d := &plan.Descriptor
+	d.Epoch, d.Origin, d.Learners, d.MinLog = d.Epoch+epochGap, 0, nil, topology.LogPosition{}
+	if plan.MayLoseCommits {
+		d.Generation, d.MinTerm = d.Epoch, v.maxTerm+progress.TermMargin
+	}
+	if source.HasData {
+		v.keepReplicas(&plan)
+	}
+	for d.Voters = plan.Kept; len(d.Voters) < 2; {
+		d.Voters = hosts.addVoter(d.Voters, d.Placement)
+	}
+	return plan
+}
+
+func (v *groupView) keepReplicas(plan *GroupPlan) {
+	source := v.getSource()
+	plan.Kept, plan.IsCheckpointDamaged = []ident.NodeID{source.node}, source.IsCheckpointDamaged
+	if !source.isIntact() {
+		plan.SalvagedLog = &source.Last
+	}
+	// The salvage of a checkpoint may shorten the log. The blank second voter then accepts no other source either.
+	if !source.IsCheckpointDamaged {
+		plan.Descriptor.MinLog = source.Last
+	}
+	for _, r := range v.replicas[1:] {
+		// After a loss, two logs may have different entries with one term and index, which Raft cannot repair.
+		isPrefix := plan.Loss.Witness == 0 && source.Loss.Witness == 0 && r.Loss.Witness == 0 &&
+			r.Generation == source.Generation && comparePositions(r.Last, source.Last) <= 0
+		switch {
+		case !r.HasData:
+		case len(plan.Kept) == 1 && isPrefix && r.isIntact() && !source.IsCheckpointDamaged:
+			plan.Kept = append(plan.Kept, r.node)
+		default:
+			plan.SetAside = append(plan.SetAside, r.node)
+		}
+	}
+}

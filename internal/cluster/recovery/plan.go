@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/instance"
+	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// Plan starts one generation of a cluster. Each node stores it in JSON, so its field names are part of the disk format.
+type Plan struct {
+	Instance   instance.ID
+	Generation generation.ID
+	// Tokens has the directory of each node that takes part.
+	Tokens map[ident.NodeID]generation.Token
+	Lost   []ident.NodeID
+	Groups []GroupPlan
+	// Inherited has the other groups of earlier plans, which a node may not have stored in its replicas before it froze.
+	Inherited []GroupPlan `json:",omitempty"`
+}
+
+// GroupPlan continues one group on two voters. The first is the source.
+type GroupPlan struct {
+	ID         ident.GroupID
+	Descriptor topology.Descriptor
+	// Kept has the voters that keep their replicas. It is empty if the group starts again without data.
+	Kept []ident.NodeID
+	// SetAside has the other nodes with data of the group.
+	SetAside []ident.NodeID `json:",omitempty"`
+	// SalvagedLog is nil unless the source is damaged. It is then the end of the source's log.
+	SalvagedLog *topology.LogPosition `json:",omitempty"`
+	// MayLoseCommits is false if the source has every commit of the group.
+	MayLoseCommits bool `json:",omitzero"`
+	// IsCheckpointDamaged reports that records of any age may be lost.
+	IsCheckpointDamaged bool `json:",omitzero"`
+	// LoggedAt is the last wall clock reading in the source's log, in Unix seconds, or 0. It only informs the operator.
+	LoggedAt int64
+	// Loss is the latest evidence of entries that the source lacks, or zero.
+	Loss progress.Loss `json:",omitzero"`
+}
+
+// MayLoseCommits reports whether any group may lack an acknowledged commit afterwards.
+func (p *Plan) MayLoseCommits() bool {
+	return slices.ContainsFunc(p.Groups, func(group GroupPlan) bool { return group.MayLoseCommits })
+}
+
+// ReadPlan returns the plan that started the generation of state. It is empty if the node has not applied one.
+func ReadPlan(state generation.State) (*Plan, error) {
+	plan := &Plan{}
+	if state.Generation.Counter == 0 || len(state.Plan) == 0 {
+		return plan, nil
+	}
+	if err := json.Unmarshal(state.Plan, plan); err != nil {
+		return nil, fmt.Errorf("decode the plan of generation %s: %w", state.Generation, err)
+	}
+	return plan, nil
+}
+
+func (p *Plan) encodeJSON() []byte {
+	encoded, err := json.Marshal(p)
+	invariant.Check(err == nil, "a plan has a JSON encoding")
+	return encoded
+}
+
+// ApplyTo is a node's one durable step of a recovery. It fails unless the plan names the token of node's directory.
+func (p *Plan) ApplyTo(node ident.NodeID, lifecycle *generation.Lifecycle) error {
+	return lifecycle.Apply(p.Tokens[node], p.Instance, p.Generation, p.encodeJSON())
+}
+
+// GetNodeGroups returns the consensus.Config.Plan of node.
+func (p *Plan) GetNodeGroups(node ident.NodeID) map[ident.GroupID]consensus.PlannedGroup {
+	groups := map[ident.GroupID]consensus.PlannedGroup{}
+	for _, group := range slices.Concat(p.Inherited, p.Groups) {
+		planned := consensus.PlannedGroup{Descriptor: group.Descriptor, KeepsReplica: slices.Contains(group.Kept, node)}
+		if node == group.Descriptor.Voters[0] {
+			planned.SalvagedLog, planned.IsCreator = group.SalvagedLog, len(group.Kept) == 0
+		}
+		groups[group.ID] = planned
+	}
+	return groups
+}

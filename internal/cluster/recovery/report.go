@@ -1,0 +1,51 @@
+// Package recovery is the logic of the recover command, which continues a cluster without some of its nodes or commits.
+// It has no I/O and reads no clock, so a node and the simulator run the same code.
+//
+// Run freezes every node that is not lost, computes a Plan from their reports, and has each node apply it.
+//
+// Invariant: a plan is computed from frozen directories, and a directory applies it only while it has the contents that
+// it reported. Each group of a plan has two voters, and elects no leader that lacks an entry of the group's source.
+package recovery
+
+import (
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// Report describes one node's data directory.
+type Report struct {
+	Node            ident.NodeID
+	State           generation.State
+	TopologyVersion int
+	// AwaitedNodes has the nodes whose evidence a leader on this node waits for.
+	AwaitedNodes []ident.NodeID `json:",omitempty"`
+	// Groups has each group that the node knows, at the index of its ID minus 1.
+	Groups []GroupReport
+}
+
+// GroupReport is what one node stores about one group.
+type GroupReport struct {
+	// Descriptor is the newest committed one that the node knows.
+	Descriptor topology.Descriptor
+	Evidence   progress.Evidence `json:",omitzero"`
+	// Replica is nil if the node has none.
+	Replica *Replica `json:",omitempty"`
+}
+
+// Replica describes the data of one replica.
+type Replica struct {
+	// Generation is the topology.Descriptor.Generation that the data belongs to.
+	Generation uint64
+	Term       uint64
+	Last       topology.LogPosition
+	// LoggedDescriptors are in the log, and may have been committed.
+	LoggedDescriptors []topology.Descriptor `json:",omitempty"`
+	progress.LogSummary
+	// MayLackEntries reports a replica that is blank or has a damaged log, and so may lack entries that it acknowledged.
+	MayLackEntries      bool
+	IsCheckpointDamaged bool
+}
+
+func (r *Replica) isIntact() bool { return !r.MayLackEntries && !r.IsCheckpointDamaged }

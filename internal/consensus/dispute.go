@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	"cmp"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+)
+
+// Below cluster version 8, a forced recovery changed one group on one node. Directories of that time may therefore store
+// replicas of one group with different values of Descriptor.Generation, whose logs may conflict in committed entries.
+// The replica with the lower value is disputed: it stays intact and exchanges no data until a plan keeps or omits it.
+
+// getReplicaDescriptor returns the last descriptor of the history that the replica belongs to.
+func (e *directoryEntry) getReplicaDescriptor() *topology.Descriptor {
+	return cmp.Or(e.disputed, &e.descriptor)
+}
+
+// classifyReplica precedes the adoption of next, a later descriptor from another node.
+func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
+	g := h.groupsByID[e.id]
+	switch {
+	case !e.hasReplica:
+	case e.isGenerationUnknown && next.HasVoter(h.config.Self):
+		// A node becomes a voter of a generation only with a replica of it.
+		e.disputed = nil
+	case next.Generation == e.descriptor.Generation:
+	case g == nil || !g.hasEntries():
+		h.deleteReplica(e)
+	case next.MinTerm != 0:
+		// A plan has started the generation, and has not kept this replica.
+		h.setAsideReplica(e)
+	default:
+		g.disputeReplica()
+	}
+}
+
+func (g *group) disputeReplica() {
+	g.stopNode()
+	g.stopTransfers()
+	g.resetDigest()
+	if !g.isInstallingSnapshot() {
+		g.discardInboundSnapshot()
+	}
+	// The members' reports, and the messages that wait for the disk, belong to the replica's generation.
+	g.members, g.deferred, g.recovery, g.sendDigestAt = nil, nil, recovery{}, 0
+	g.directoryEntry.disputed = new(*g.directoryEntry.getReplicaDescriptor())
+	g.logger.Warn("the group was recovered without this replica, which waits for the recover command")
+}

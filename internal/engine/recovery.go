@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
+)
+
+// RecoveryNode is what the driver of an engine supplies to the steps of the recover command.
+type RecoveryNode struct {
+	// Config and Engine are the driver's current ones. Config needs no storage.
+	Config Config
+	Engine *Engine
+	// Freeze returns once the directory is frozen and the engine has stopped.
+	Freeze func() error
+	// WithStorage runs its argument on the reopened storage of a frozen or stopped node.
+	WithStorage func(use func(storage.Log, storage.Store) error) error
+}
+
+// RunStep runs one step of recovery.Run on the node.
+func (n RecoveryNode) RunStep(step recovery.Step) (report recovery.Report, err error) {
+	if step.Plan != nil {
+		defer n.Config.Wake()
+		return report, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
+	}
+	if step.Freezes {
+		if err := n.Freeze(); err != nil {
+			return report, err
+		}
+	} else if state := n.Config.Lifecycle.GetState(); state.Phase == generation.PhaseActive {
+		return n.Engine.buildReport(state)
+	}
+	err = n.WithStorage(func(log storage.Log, store storage.Store) error {
+		config, state := n.Config, n.Config.Lifecycle.GetState()
+		config.Log, config.Store = log, store
+		e, err := openReadOnly(config, state)
+		if err != nil {
+			return err
+		}
+		defer e.Close()
+		report, err = e.buildReport(state)
+		return err
+	})
+	return report, err
+}
+
+// openReadOnly restores the replicas in node.Log and node.Store as an active node with state would, and changes neither.
+func openReadOnly(node Config, state generation.State) (*Engine, error) {
+	state.Phase = generation.PhaseActive
+	return restoreEngine(Config{
+		Topology: node.Topology, Self: node.Self, Settings: node.Settings, Clock: node.Clock,
+		Log: storage.ReadOnlyLog{Log: node.Log}, Store: storage.ReadOnlyStore{Store: node.Store}, SetAside: memdisk.New(),
+		Lifecycle: memdisk.New().OpenLifecycle(func() uint64 { return 0 }), Wake: func() {},
+		Schedulers: make([]activity.Scheduler, ident.MinExecutorCount),
+	}, state)
+}
+
+func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.IsStandby() || e.generation != state.Generation {
+		return recovery.Report{}, ErrRestartRequired
+	}
+	report := recovery.Report{Node: e.self, State: state, TopologyVersion: e.topology.GetVersion()}
+	for _, group := range e.topology.Groups {
+		report.Groups = append(report.Groups,
+			recovery.GroupReport{Descriptor: *e.host.GetDescriptor(group.ID), Evidence: e.progress.GetEvidence(group.ID)})
+	}
+	for _, status := range e.host.GetStatus() {
+		replica := &recovery.Replica{
+			Generation: status.Generation, Term: status.Term, LogSummary: e.progress.SummarizeLog(status.Group),
+			Last:              topology.LogPosition{Term: status.LastTerm, Index: status.LastIndex},
+			LoggedDescriptors: e.host.ListLoggedDescriptors(status.Group),
+			MayLackEntries:    status.MayLackEntries, IsCheckpointDamaged: status.IsCheckpointDamaged,
+		}
+		if status.IsCheckpointDamaged {
+			replica.HasData = !status.IsCheckpointLost
+		}
+		report.Groups[status.Group-1].Replica = replica
+		report.AwaitedNodes = append(report.AwaitedNodes, e.progress.GetStatus(status.Group).AwaitedWitnesses...)
+	}
+	report.AwaitedNodes = slices.Compact(slices.Sorted(slices.Values(report.AwaitedNodes)))
+	return report, e.err
+}
