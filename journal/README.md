@@ -40,6 +40,7 @@ the choice.
 - [Three threads for one node](engine-threads.md)
 - [Exact inputs, retries and spellings](exact-inputs.md)
 - [As many executors as processors](executors.md)
+- [Only a command creates a cluster](explicit-bootstrap.md)
 - [Failures beside `uneven` at 60,000 a second](failures-at-peak.md)
 - [Final answers and skipped locks](final-answers.md)
 - [Range locks, affinities and indexes](finding.md)
@@ -49,6 +50,7 @@ the choice.
 - [Composition and amendments](freight-composition.md)
 - [Fresh snapshots](fresh-snapshots.md)
 - [Garbage collection and the loop](garbage-collection.md)
+- [Generations, the stop, and set-aside replicas](generations-and-set-aside-replicas.md)
 - [Membership in each group's own log](group-membership.md)
 - [A port for gRPC](grpc-port.md)
 - [The gRPC port's own transport](grpc-transport.md)

@@ -69,7 +69,6 @@ func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	checkNoError(t, os.CopyFS(c.Nodes[1].DataDirectory, os.DirFS(earlierDirectory)))
 	checkNoError(t, c.Restart(1))
 	c.waitForStatusText(1, "Without a leader")
-	if len(c.recoverAlone(0)) == 0 {
-		t.Error("no booking has committed after the recovery")
-	}
+	c.recoverWithout(0, 1, 2)
+	c.bookSites(0, "later")
 }

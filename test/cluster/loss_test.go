@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
