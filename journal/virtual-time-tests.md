@@ -22,6 +22,8 @@ Run the nodes under `testing/synctest`, on an in-memory network with bounded buf
   collections empty the pools between them. One process for each test would restore parallelism, but lose coverage and debuggers.
 - **Four retention tests hung.** A retention run held a `sync.Once` across a request, and a `sync.Mutex` across `OnProgress`.
   That is correct in real time, but a goroutine that waits for either stops the clock. Both waits now use channels.
+- **`TestBackupAndRestore` hung in two of three runs of `.ci/run`.** `scan.VisitPages` held a `sync.Mutex` while its
+  callback wrote to a full connection. It hangs only if a second shard's page arrives in that instant. It now uses a semaphore.
 - **A segmentation fault under `-race`.** In Go 1.26.8, a goroutine that selects on an already expired timer runs that timer
   itself, with a race context that the whole bubble shares (`timer.unlockAndRun`). The first dials of starting nodes did so
   concurrently. They now create no timer. Any other code that waits for expired timers concurrently can meet the same fault.

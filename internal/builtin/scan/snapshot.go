@@ -4,10 +4,11 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
-	"sync"
 	"time"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -119,13 +120,19 @@ func (s *Snapshot) Iterate(ctx context.Context, keyRange Range) iter.Seq2[protoc
 // VisitPages calls visit for each page of each shard, one call at a time and in no order between
 // shards. Their pages are read in parallel. It returns the first error.
 func (s *Snapshot) VisitPages(ctx context.Context, visit func(group ident.GroupID, records []protocol.Record) error) error {
-	var mutex sync.Mutex
+	// visit may wait for the network. A wait for a sync.Mutex would ignore ctx, and stop a virtual clock.
+	visitors := semaphore.NewWeighted(1)
+	visitPage := func(ctx context.Context, c *cursor) error {
+		if err := visitors.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer visitors.Release(1)
+		return visit(c.shard, c.records)
+	}
 	return runAtCursors(ctx, newCursors(s.shards), func(ctx context.Context, c *cursor) (err error) {
 		for ; err == nil && !c.isFinished; c.records = nil {
 			if err = s.readPage(ctx, c, "", MaxPageBytes); err == nil && len(c.records) > 0 {
-				mutex.Lock()
-				err = visit(c.shard, c.records)
-				mutex.Unlock()
+				err = visitPage(ctx, c)
 			}
 		}
 		return err

@@ -2,8 +2,10 @@
 package virtualtest
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +20,10 @@ import (
 // exitTimeout is the virtual time that goroutines have to end after a test's cleanup. One that remains fails the test.
 const exitTimeout = time.Minute
 
+// hangTimeout is the real time after which a bubble counts as hung. Package synctest detects no deadlock in which a
+// goroutine waits for a sync.Mutex.
+const hangTimeout = 8 * time.Minute
+
 // stepNames maps a *testing.T to the full name of its current step.
 var stepNames sync.Map
 
@@ -29,6 +35,11 @@ func Run(t *testing.T, test func(*testing.T)) {
 	virtualtime.EmptyPools()
 	defer virtualtime.EmptyPools()
 	virtualtime.EnableDetection()
+	watchdog := time.AfterFunc(hangTimeout, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("%s has run for %v: a goroutine in the state sync.Mutex.Lock stops virtual time", t.Name(), hangTimeout))
+	})
+	defer watchdog.Stop()
 	realTime := time.Now().Round(0)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(realTime))
