@@ -55,7 +55,7 @@ func runNode(ctx context.Context, configPath string, application fencetx.Applica
 	// The collector is paced during the drain too.
 	tuningContext, stopTuning := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTuning()
-	resource.ReserveKernelCore()
+	resource.FollowLimits(tuningContext)
 	heap.Tune(tuningContext)
 	crash.Allow()
 	started, err := node.Start(context.WithoutCancel(ctx), configPath, application)

@@ -24,9 +24,7 @@ type DescriptorLimit int
 
 // GetDescriptorLimit returns the soft RLIMIT_NOFILE, which the Go runtime has raised to the hard one.
 func GetDescriptorLimit() DescriptorLimit {
-	limit := syscall.Rlimit{Cur: math.MaxInt32}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // A failure leaves no limit.
-	return DescriptorLimit(min(limit.Cur, math.MaxInt32))
+	return DescriptorLimit(min(readRlimit(syscall.RLIMIT_NOFILE), math.MaxInt32))
 }
 
 // GetStoreFiles returns the number of files that the store may keep open.

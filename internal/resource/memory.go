@@ -1,18 +1,91 @@
-// Package resource reads the limits that the operating system sets on this process.
+// Package resource reads the limits that the operating system sets on this process, and follows their changes.
 package resource
 
 import (
+	"io/fs"
+	"math"
+	"os"
 	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// GetMemoryLimit returns the smallest of GOMEMLIMIT, the machine's memory and the limit of the process's cgroup,
-// version 1 or 2, as they were at the first call.
-var GetMemoryLimit = sync.OnceValue(func() uint64 {
-	return findMinimum(uint64(debug.SetMemoryLimit(-1)), memlimit.FromCgroup, memlimit.FromSystem)
+// memoryLimit is 0 until its first use.
+var memoryLimit atomic.Uint64
+
+// GetMemoryLimit returns the smallest of GOMEMLIMIT, the machine's memory, the limits of the process's cgroup, and what
+// RLIMIT_AS and RLIMIT_DATA leave for the heap. FollowLimits keeps it current.
+func GetMemoryLimit() uint64 {
+	if limit := memoryLimit.Load(); limit != 0 {
+		return limit
+	}
+	memoryLimit.CompareAndSwap(0, readMemoryLimit())
+	return memoryLimit.Load()
+}
+
+// memoryBaseline has what must be read before the process sizes itself: GOMEMLIMIT, and the mapped bytes.
+type memoryBaseline struct {
+	runtimeLimit, addressSpaceBytes, dataBytes uint64
+}
+
+var getMemoryBaseline = sync.OnceValue(func() memoryBaseline {
+	baseline := readMappedBytes(os.DirFS("/"))
+	baseline.runtimeLimit = uint64(debug.SetMemoryLimit(-1))
+	return baseline
 })
+
+func readMemoryLimit() uint64 {
+	baseline := getMemoryBaseline()
+	limit := min(baseline.runtimeLimit, readCgroupMemoryLimit(os.DirFS("/")),
+		getHeapShare(readRlimit(syscall.RLIMIT_AS), baseline.addressSpaceBytes),
+		getHeapShare(readRlimit(syscall.RLIMIT_DATA), baseline.dataBytes))
+	// FromCgroup also finds a cgroup file system with an unusual mount point.
+	return max(findMinimum(limit, memlimit.FromCgroup, memlimit.FromSystem), 1)
+}
+
+// readCgroupMemoryLimit includes memory.high, above which the kernel throttles the process for longer than an election
+// timeout. The value "max" does not parse, and sets no limit.
+func readCgroupMemoryLimit(root fs.FS) uint64 {
+	limit := uint64(math.MaxUint64)
+	for _, content := range slices.Concat(readCgroupFiles(root, "", "memory.max"), readCgroupFiles(root, "", "memory.high")) {
+		if value, err := strconv.ParseUint(content, 10, 64); err == nil {
+			limit = min(limit, value)
+		}
+	}
+	return limit
+}
+
+// readMappedBytes returns zeros on a system without /proc.
+func readMappedBytes(root fs.FS) (baseline memoryBaseline) {
+	const sizeIndex, dataIndex = 0, 5
+	content, _ := fs.ReadFile(root, "proc/self/statm")
+	if fields := strings.Fields(string(content)); len(fields) > dataIndex {
+		sizePages, _ := strconv.ParseUint(fields[sizeIndex], 10, 64)
+		dataPages, _ := strconv.ParseUint(fields[dataIndex], 10, 64)
+		baseline.addressSpaceBytes = sizePages * uint64(os.Getpagesize())
+		baseline.dataBytes = dataPages * uint64(os.Getpagesize())
+	}
+	return baseline
+}
+
+// getHeapShare returns the memory limit under an rlimit of which usedBytes were mapped at the start. An rlimit counts
+// mappings, so the other half is left for thread stacks and for the pages that the runtime has released but not unmapped.
+func getHeapShare(rlimit, usedBytes uint64) uint64 {
+	return (rlimit - min(usedBytes, rlimit)) / 2
+}
+
+// readRlimit returns the soft limit of a resource. A failure leaves no limit.
+func readRlimit(resource int) uint64 {
+	limit := syscall.Rlimit{Cur: math.MaxUint64}
+	_ = syscall.Getrlimit(resource, &limit)
+	return limit.Cur
+}
 
 // findMinimum skips each provider that fails, which is how it reports the absence of a limit.
 func findMinimum(limit uint64, providers ...memlimit.Provider) uint64 {

@@ -2,6 +2,7 @@ package resource
 
 import (
 	"testing"
+	"testing/fstest"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -9,6 +10,19 @@ import (
 func TestSmallestAvailableMemoryLimitApplies(t *testing.T) {
 	reportNoLimit := func() (uint64, error) { return 0, memlimit.ErrNoLimit }
 	if limit := findMinimum(900, reportNoLimit, memlimit.Limit(300), memlimit.Limit(500)); limit != 300 {
+		t.Errorf("limit = %d, expected 300", limit)
+	}
+}
+
+func TestMemoryHighOfAncestorApplies(t *testing.T) {
+	root := fstest.MapFS{
+		"proc/self/cgroup":                      {Data: []byte("1:name=systemd:/other\n0::/system/node\n")},
+		"sys/fs/cgroup/other/memory.high":       {Data: []byte("100\n")},
+		"sys/fs/cgroup/system/memory.high":      {Data: []byte("300\n")},
+		"sys/fs/cgroup/system/node/memory.high": {Data: []byte("max\n")},
+		"sys/fs/cgroup/system/node/memory.max":  {Data: []byte("500\n")},
+	}
+	if limit := readCgroupMemoryLimit(root); limit != 300 {
 		t.Errorf("limit = %d, expected 300", limit)
 	}
 }

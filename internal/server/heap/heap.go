@@ -39,7 +39,7 @@ func Tune(ctx context.Context) {
 	debug.SetMemoryLimit(int64(softLimit))
 	go measureOccupancy(ctx)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, softLimit, &prefaulter{chunks: chunks, populateChunk: populateChunk})
+		go paceCollector(ctx, &prefaulter{chunks: chunks, populateChunk: populateChunk})
 	}
 }
 
@@ -50,7 +50,7 @@ func getSoftLimit() uint64 { return resource.GetMemoryLimit() / 4 * 3 }
 // paceCollector starts a collection when the heap has grown by minGrowthBytes or GOGC=100, whichever is
 // larger. The runtime would start one a few megabytes below its goal, and make a goroutine that then allocates
 // those megabytes, as a checkpoint does, mark the whole heap. A distant goal keeps the marking in the background.
-func paceCollector(ctx context.Context, softLimit uint64, pages *prefaulter) {
+func paceCollector(ctx context.Context, pages *prefaulter) {
 	defer debug.SetGCPercent(defaultGCPercent)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/allocs:bytes"}}
@@ -67,6 +67,7 @@ func paceCollector(ctx context.Context, softLimit uint64, pages *prefaulter) {
 		if time.Since(collectedAt) < collectionInterval {
 			growthBytes = maxGrowthBytes
 		}
+		softLimit := getSoftLimit()
 		// Half of the remaining memory is left for the marking, which would otherwise run at the runtime's limit.
 		growthBytes = min(growthBytes, max((softLimit-min(scaledBytes, softLimit))/2, scaledBytes/8))
 		if percent := int(100 * goalFactor * maxGrowthBytes / scaledBytes); percent != currentPercent {

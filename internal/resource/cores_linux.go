@@ -1,0 +1,17 @@
+package resource
+
+import (
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// countCores returns the size of the process's current affinity mask. runtime.NumCPU is its size at the start.
+func countCores() int {
+	var mask unix.CPUSet
+	if err := unix.SchedGetaffinity(os.Getpid(), &mask); err != nil {
+		return runtime.NumCPU()
+	}
+	return mask.Count()
+}

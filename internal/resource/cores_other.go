@@ -1,0 +1,7 @@
+//go:build !linux
+
+package resource
+
+import "runtime"
+
+func countCores() int { return runtime.NumCPU() }
