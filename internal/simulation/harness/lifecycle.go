@@ -34,6 +34,21 @@ func (n *Node) WithStorage(use func(storage.Log, storage.Store) error) error {
 	return use(n.disk.GetLog(), n.disk.GetStore())
 }
 
+// Discard runs the discard command with --accept-loss on a running node. It deletes the set-aside replicas, and
+// empties the disk of a frozen or stopped node, which then starts again. It fails as generation.State.CheckDiscard does.
+func (n *Node) Discard() error {
+	n.cluster.Tracef("node %d discards its data in phase %q", n.id, n.GetPhase())
+	if n.GetPhase() == generation.PhaseActive {
+		n.disk.DeleteSetAside()
+		return nil
+	}
+	if err := n.process.lifecycle.Discard(n.disk.Erase); err != nil {
+		return err
+	}
+	n.restartEngine()
+	return nil
+}
+
 // restartEngine handles engine.ErrRestartRequired.
 func (n *Node) restartEngine() {
 	n.cluster.Tracef("node %d restarts its engine in phase %q", n.id, n.GetPhase())

@@ -47,6 +47,12 @@ func (d *Disk) OpenLifecycle(drawRandom func() uint64) *generation.Lifecycle {
 	return lifecycle
 }
 
+// Erase empties the disk. The previous Log and Store no longer affect it.
+func (d *Disk) Erase() error {
+	*d = *New()
+	return nil
+}
+
 // HasPending reports whether CompleteLog or CompleteStore would make progress.
 func (d *Disk) HasPending() bool {
 	return d.HasPendingLog() || d.HasPendingStore() || d.HasPendingReads()

@@ -29,3 +29,6 @@ func (d *Disk) AddReplica(replica storage.SetAsideReplica, fill func(write func(
 
 // ListSetAside returns the set-aside replicas, oldest first.
 func (d *Disk) ListSetAside() []SetAsideCopy { return d.setAside }
+
+// DeleteSetAside deletes every set-aside replica.
+func (d *Disk) DeleteSetAside() { d.setAside = nil }
