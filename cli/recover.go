@@ -34,6 +34,8 @@ func newRecoverCommand() *cobra.Command {
 	flags.StringSliceVar(&request.Lost, "lost", nil, "the `nodes` without which the cluster continues")
 	flags.BoolVar(&request.Apply, "apply", false, "carry out the plan if it loses no commit")
 	flags.BoolVar(&request.AcceptLoss, "accept-loss", false, "carry out the plan even if it may lose commits")
+	flags.StringSliceVar(&request.AcceptEmpty, "accept-empty", nil,
+		"with --accept-loss, the `groups` that may start again without any of their data")
 	flags.StringVar(&request.From, "from", "", "if status lists disputed replicas, keep the side of this `node`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := remote.NewContext(command)
@@ -45,8 +47,8 @@ func newRecoverCommand() *cobra.Command {
 			return err
 		case plan.IsApplied:
 			err = waitForService(ctx, client, request.Lost)
-		case request.Apply && plan.MayLoseCommits:
-			err = errors.New("the plan may lose commits, so it needs --accept-loss")
+		case (request.Apply || request.AcceptLoss) && plan.MayLoseCommits:
+			err = fmt.Errorf("the plan may lose commits, so it needs %s", formatAcceptanceFlags(plan))
 		}
 		return errors.Join(PrintResult(command, plan, formatRecovery(plan)), err)
 	}
@@ -86,10 +88,25 @@ func formatRecovery(plan *adminv1.RecoverResponse) string {
 	case plan.IsApplied:
 		return table + "The cluster continues in generation " + plan.Generation + "."
 	case plan.MayLoseCommits:
-		return table + "Nothing was changed. Start every node that still has its data, or repeat with --accept-loss."
+		return table + "Nothing was changed. Start every node that still has its data, or repeat with " +
+			formatAcceptanceFlags(plan) + "."
 	default:
 		return table + "Nothing was changed. The plan loses no commit; repeat with --apply."
 	}
+}
+
+// formatAcceptanceFlags returns the flags that carry out a plan which may lose commits.
+func formatAcceptanceFlags(plan *adminv1.RecoverResponse) string {
+	var emptyGroups []string
+	for _, group := range plan.Groups {
+		if group.IsEmpty {
+			emptyGroups = append(emptyGroups, group.Group)
+		}
+	}
+	if len(emptyGroups) == 0 {
+		return "--accept-loss"
+	}
+	return "--accept-loss --accept-empty " + strings.Join(emptyGroups, ",")
 }
 
 func describeGroupLoss(group *adminv1.GroupRecovery) string {
@@ -121,7 +138,7 @@ func fetchRecoveryAdvice(ctx context.Context, client *admin.Client, status *admi
 	case plan.Generation == "":
 		return ""
 	case plan.MayLoseCommits:
-		return fmt.Sprintf("`%s --accept-loss` continues the waiting groups, and may lose commits", command)
+		return fmt.Sprintf("`%s %s` continues the waiting groups, and may lose commits", command, formatAcceptanceFlags(plan))
 	default:
 		return fmt.Sprintf("`%s --apply` continues the waiting groups, and loses no commit", command)
 	}

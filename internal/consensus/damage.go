@@ -276,6 +276,8 @@ func (g *group) advanceSalvage() {
 	}
 	if !g.isCheckpointDamaged() {
 		h.adoptPlannedDescriptor(g.directoryEntry)
+		// The plan salvages only the reported log, so the replica appends nothing while a restart would find the damage.
+		h.damageTicket = g.directoryEntry.ticket
 	}
 }
 

@@ -21,21 +21,32 @@ type RecoveryNode struct {
 	Freeze func() error
 	// WithStorage runs its argument on the reopened storage of a frozen or stopped node.
 	WithStorage func(use func(storage.Log, storage.Store) error) error
+	// Cache lasts as long as the process.
+	Cache *recovery.ReportCache
 }
 
 // RunStep runs one step of recovery.Run on the node.
-func (n RecoveryNode) RunStep(step recovery.Step) (report recovery.Report, err error) {
-	if step.Plan != nil {
+func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
+	switch state := n.Config.Lifecycle.GetState(); {
+	case step.Plan != nil:
 		defer n.Config.Wake()
-		return report, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
-	}
-	if step.Freezes {
+		return recovery.Report{}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
+	case step.Freezes:
 		if err := n.Freeze(); err != nil {
-			return report, err
+			return recovery.Report{}, err
 		}
-	} else if state := n.Config.Lifecycle.GetState(); state.Phase == generation.PhaseActive {
+		return n.readStoredReport()
+	case state.Phase == generation.PhaseActive:
 		return n.Engine.buildReport(state)
+	default:
+		if report, isFound := n.Cache.FindReport(state); isFound {
+			return report, nil
+		}
+		return n.readStoredReport()
 	}
+}
+
+func (n RecoveryNode) readStoredReport() (report recovery.Report, err error) {
 	err = n.WithStorage(func(log storage.Log, store storage.Store) error {
 		config, state := n.Config, n.Config.Lifecycle.GetState()
 		config.Log, config.Store = log, store
@@ -47,6 +58,9 @@ func (n RecoveryNode) RunStep(step recovery.Step) (report recovery.Report, err e
 		report, err = e.buildReport(state)
 		return err
 	})
+	if err == nil {
+		n.Cache.StoreReport(report)
+	}
 	return report, err
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,13 @@ func parseRecoverRequest(layout *topology.Topology, message *adminv1.RecoverRequ
 			return request, err
 		}
 		request.Lost = append(request.Lost, node.ID)
+	}
+	for _, name := range message.AcceptEmpty {
+		group := layout.FindGroup(name)
+		if group == nil {
+			return request, fmt.Errorf("accept_empty names the unknown group %q", name)
+		}
+		request.EmptyGroups = append(request.EmptyGroups, group.ID)
 	}
 	if message.From != "" {
 		node, err := layout.FindMember(message.From)
@@ -107,7 +115,7 @@ func (a adminService) RunRecoveryStep(ctx context.Context, request *connect.Requ
 func (s *Server) runRecoveryStep(ctx context.Context, step recovery.Step) (recovery.Report, error) {
 	run, previous := s.run.Load(), s.lifecycle.GetState().Generation
 	report, err := engine.RecoveryNode{
-		Config: s.engineConfig, Engine: run.engine,
+		Config: s.engineConfig, Engine: run.engine, Cache: &s.reportCache,
 		Freeze:      func() error { return s.Freeze(ctx) },
 		WithStorage: func(use func(storage.Log, storage.Store) error) error { return s.WithStorage(ctx, use) },
 	}.RunStep(step)

@@ -31,6 +31,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/consensus"
@@ -72,6 +73,7 @@ type Server struct {
 	engineConfig engine.Config
 	// storageMutex orders the restarts of the engine with other uses of the directory's log and store.
 	storageMutex sync.Mutex
+	reportCache  recovery.ReportCache
 
 	timerService *timerservice.Service
 	certificates *certs.Reloader

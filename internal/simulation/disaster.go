@@ -206,7 +206,8 @@ func (s *simulation) recoverCluster() {
 	if lost := gateway.ListSilentNodes(); len(lost) == len(s.faults.topology.ListMembers())-1 {
 		s.runEvent(func() { s.restartEmpty(s.cluster.GetNode(lost[0])) })
 	}
-	request := recovery.Request{Lost: gateway.ListSilentNodes(), AcceptsLoss: true}
+	var request recovery.Request
+	s.runEvent(func() { request = gateway.NewAcceptingRequest(gateway.ListSilentNodes()) })
 	if s.workload.drawBool(0.5) {
 		s.runEvent(func() { s.runInterruptedRecovery(gateway, request) })
 		s.cluster.RunFor(s.cluster.DrawDuration(time.Second))
@@ -236,17 +237,37 @@ func (s *simulation) runInterruptedRecovery(gateway *harness.Node, request recov
 	s.cluster.Tracef("the interrupted recovery has the error %v", err)
 }
 
-// rejoinLostNodes starts the nodes that a recovery has left out. Each must stop, and then gets an empty directory.
+// rejoinLostNodes starts the nodes that a recovery has left out, among them the removed ones. Each must stop with its
+// replicas, and rejoins after the discard command.
 func (s *simulation) rejoinLostNodes() {
 	current := s.findGateway().GetDisk().GetState().Generation
-	for _, member := range s.faults.topology.ListMembers() {
-		node := s.cluster.GetNode(member.ID)
-		if current.Supersedes(node.GetDisk().GetState().Generation) {
-			s.runEvent(func() { s.faults.startNode(node) })
-			s.waitUntil("the stop of a lost node", func() bool { return node.GetPhase() == generation.PhaseStopped })
-			s.runEvent(func() { s.restartEmpty(node) })
+	for _, node := range s.cluster.GetNodes() {
+		if !current.Supersedes(node.GetDisk().GetState().Generation) {
+			continue
+		}
+		stored := s.listStoredGroups(node)
+		s.runEvent(func() { s.faults.startNode(node) })
+		s.waitUntil("the stop of a lost node", func() bool { return node.GetPhase() == generation.PhaseStopped })
+		for _, group := range stored {
+			if !node.HasStoredGroup(group) {
+				s.cluster.Failf("the lost node %d has deleted its replica of group %d", node.GetID(), group)
+			}
+		}
+		s.runEvent(func() {
+			if err := node.Discard(); err != nil {
+				s.cluster.Failf("the discard on node %d failed: %v", node.GetID(), err)
+			}
+		})
+	}
+}
+
+func (s *simulation) listStoredGroups(node *harness.Node) (groups []ident.GroupID) {
+	for _, group := range s.faults.topology.Groups {
+		if node.HasStoredGroup(group.ID) {
+			groups = append(groups, group.ID)
 		}
 	}
+	return groups
 }
 
 func (s *simulation) restartEmpty(node *harness.Node) {

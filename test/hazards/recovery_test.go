@@ -30,9 +30,8 @@ func (s *scenario) newRecoverRequest(gateway ident.NodeID) recovery.Request {
 // recoverAt runs recover --accept-loss at gateway.
 func (s *scenario) recoverAt(gateway ident.NodeID) *recovery.Plan {
 	s.t.Helper()
-	request := s.newRecoverRequest(gateway)
-	request.AcceptsLoss = true
-	result, err := s.cluster.GetNode(gateway).Recover(request)
+	node := s.cluster.GetNode(gateway)
+	result, err := node.Recover(node.NewAcceptingRequest(s.newRecoverRequest(gateway).Lost))
 	if !result.IsApplied {
 		s.t.Fatalf("the recovery at node %d has applied no plan: %v", gateway, err)
 	}

@@ -31,7 +31,9 @@ type RecoverRequest struct {
 	// Carry out the plan if it loses no commit.
 	Apply bool `protobuf:"varint,3,opt,name=apply,proto3" json:"apply,omitempty"`
 	// If the replicas of a group have different generations, keep the generation on this node.
-	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// The names of the groups that the plan may start again without data. It also needs accept_loss.
+	AcceptEmpty   []string `protobuf:"bytes,5,rep,name=accept_empty,json=acceptEmpty,proto3" json:"accept_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *RecoverRequest) GetFrom() string {
 		return x.From
 	}
 	return ""
+}
+
+func (x *RecoverRequest) GetAcceptEmpty() []string {
+	if x != nil {
+		return x.AcceptEmpty
+	}
+	return nil
 }
 
 // RecoverResponse is the plan of a forced recovery.
@@ -441,13 +450,14 @@ var File_fencetx_admin_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffencetx/admin/v1/recovery.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"o\n" +
+	"\x1ffencetx/admin/v1/recovery.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x92\x01\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04lost\x18\x01 \x03(\tR\x04lost\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x14\n" +
 	"\x05apply\x18\x03 \x01(\bR\x05apply\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\tR\x04from\"\xb3\x01\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12!\n" +
+	"\faccept_empty\x18\x05 \x03(\tR\vacceptEmpty\"\xb3\x01\n" +
 	"\x0fRecoverResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +

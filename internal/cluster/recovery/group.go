@@ -119,6 +119,11 @@ func (v *groupView) hasLostMember(d topology.Descriptor) bool {
 	return slices.ContainsFunc(d.ListMembers(), func(id ident.NodeID) bool { return !slices.Contains(v.survivors, id) })
 }
 
+// hasLoggedLoss reports that the group refuses service for a loss, even if the source has the entries in question.
+func (v *groupView) hasLoggedLoss() bool {
+	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool { return r.Loss.Witness != 0 })
+}
+
 // isDisputed reports data of another generation than the group's, which a recovery below cluster version 8 has left.
 func (v *groupView) isDisputed() bool {
 	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool { return r.Generation != v.newest.Generation })
@@ -135,6 +140,7 @@ func (v *groupView) omitsLaterLog() bool {
 func (v *groupView) lacksCommits() bool {
 	return slices.ContainsFunc(v.listDescriptors(), v.hasUnknownQuorum) ||
 		v.findLoss().Witness != 0 ||
+		v.hasLoggedLoss() ||
 		v.getSource().IsCheckpointDamaged ||
 		v.isDisputed()
 }
@@ -173,7 +179,7 @@ func (v *groupView) keepReplicas(plan *GroupPlan) {
 	}
 	for _, r := range v.replicas[1:] {
 		// After a loss, two logs may have different entries with one term and index, which Raft cannot repair.
-		isPrefix := plan.Loss.Witness == 0 && source.Loss.Witness == 0 && r.Loss.Witness == 0 &&
+		isPrefix := plan.Loss.Witness == 0 && !v.hasLoggedLoss() &&
 			r.Generation == source.Generation && comparePositions(r.Last, source.Last) <= 0
 		switch {
 		case !r.HasData:

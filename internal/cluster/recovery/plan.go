@@ -51,6 +51,16 @@ func (p *Plan) MayLoseCommits() bool {
 	return slices.ContainsFunc(p.Groups, func(group GroupPlan) bool { return group.MayLoseCommits })
 }
 
+// ListEmptyGroups returns the groups that start again without data.
+func (p *Plan) ListEmptyGroups() (groups []ident.GroupID) {
+	for _, group := range p.Groups {
+		if len(group.Kept) == 0 {
+			groups = append(groups, group.ID)
+		}
+	}
+	return groups
+}
+
 // ReadPlan returns the plan that started the generation of state. It is empty if the node has not applied one.
 func ReadPlan(state generation.State) (*Plan, error) {
 	plan := &Plan{}

@@ -53,8 +53,7 @@ func checkReports(layout *topology.Topology, reports []Report) (*Report, error) 
 	reference := &reports[index]
 	for _, report := range reports {
 		name, state := layout.GetNode(report.Node).Name, report.State
-		isSameHistory := state.Instance == reference.State.Instance && state.Generation == reference.State.Generation
-		if !state.IsEmpty() && !isSameHistory {
+		if !state.IsEmpty() && !reference.hasSameHistory(report) {
 			return nil, fmt.Errorf("node %s has generation %s, and node %s has generation %s; "+
 				"add the nodes of the generation that you give up to --lost",
 				layout.GetNode(reference.Node).Name, reference.State.Generation, name, state.Generation)

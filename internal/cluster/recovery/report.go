@@ -8,6 +8,9 @@
 package recovery
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
@@ -23,6 +26,28 @@ type Report struct {
 	AwaitedNodes []ident.NodeID `json:",omitempty"`
 	// Groups has each group that the node knows, at the index of its ID minus 1.
 	Groups []GroupReport
+}
+
+func (r Report) hasSameHistory(other Report) bool {
+	return r.State.Instance == other.State.Instance && r.State.Generation == other.State.Generation
+}
+
+// withEvidence returns a copy of r that knows only of those commits of which earlier, a report of the same node, knows.
+func (r Report) withEvidence(earlier Report) Report {
+	r.Groups = slices.Clone(r.Groups)
+	for index := range r.Groups {
+		var known GroupReport
+		if index < len(earlier.Groups) {
+			known = earlier.Groups[index]
+		}
+		group := &r.Groups[index]
+		group.Evidence = known.Evidence
+		if group.Replica != nil {
+			group.Replica = new(*group.Replica)
+			group.Replica.Applied = cmp.Or(known.Replica, &Replica{}).Applied
+		}
+	}
+	return r
 }
 
 // GroupReport is what one node stores about one group.

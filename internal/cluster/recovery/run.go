@@ -20,11 +20,17 @@ type Request struct {
 	Lost []ident.NodeID
 	// Preferred, unless 0, selects this node's side of each group whose replicas have different generations.
 	Preferred ident.NodeID
-	// AcceptsLoss allows any plan, and AllowsApply one that loses no commit.
+	// AcceptsLoss allows a plan that may lose commits, and AllowsApply only one that loses none.
 	AcceptsLoss, AllowsApply bool
+	// EmptyGroups has the groups that a plan may start again without data.
+	EmptyGroups []ident.GroupID
 }
 
 func (r Request) allowsPlan(plan *Plan) bool {
+	isUnnamed := func(group ident.GroupID) bool { return !slices.Contains(r.EmptyGroups, group) }
+	if slices.ContainsFunc(plan.ListEmptyGroups(), isUnnamed) {
+		return false
+	}
 	return r.AcceptsLoss || r.AllowsApply && !plan.MayLoseCommits()
 }
 
@@ -55,7 +61,7 @@ type Result struct {
 // Run carries out request. It changes nothing unless request allows the plan.
 func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Result, error) {
 	c := command{layout: layout, request: request, broadcast: broadcast}
-	reports, err := c.inspectNodes()
+	reports, lostReports, err := c.inspectNodes()
 	if err != nil {
 		return Result{}, err
 	}
@@ -65,6 +71,9 @@ func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Resul
 	}
 	pending := listPendingNodes(applied, reports)
 	if len(pending) == 0 {
+		if err := c.checkLostNodes(reports, lostReports); err != nil {
+			return Result{}, err
+		}
 		return c.startGeneration(reports)
 	}
 	if !request.AcceptsLoss && !request.AllowsApply {
@@ -97,28 +106,42 @@ type command struct {
 	broadcast Broadcast
 }
 
-// inspectNodes returns the reports of the members that are not lost.
-func (c *command) inspectNodes() (reports []Report, err error) {
+// inspectNodes returns the reports of the members that are not lost, and those of the lost ones that answer.
+func (c *command) inspectNodes() (reports, lostReports []Report, err error) {
 	var members, silent []ident.NodeID
 	for _, member := range c.layout.ListMembers() {
 		members = append(members, member.ID)
 	}
 	for index, answer := range c.broadcast(members, Step{}) {
-		node, state := members[index], answer.Report.State
-		switch isLost := slices.Contains(c.request.Lost, node); {
+		switch isLost := slices.Contains(c.request.Lost, members[index]); {
 		case !isLost && answer.Err != nil:
-			silent, err = append(silent, node), answer.Err
+			silent, err = append(silent, members[index]), answer.Err
 		case !isLost:
 			reports = append(reports, answer.Report)
-		case answer.Err == nil && state.IsEmpty():
-			return nil, fmt.Errorf("node %s answers and has an empty data directory; omit it from --lost", c.formatNodes(node))
+		case answer.Err == nil:
+			lostReports = append(lostReports, answer.Report)
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("no answer from %s (%w); start each node that has its data, or give them up with --lost %s",
+		return nil, nil, fmt.Errorf("no answer from %s (%w); start each node that has its data, or give them up with --lost %s",
 			c.formatNodes(silent...), err, c.formatNodes(slices.Concat(c.request.Lost, silent)...))
 	}
-	return reports, nil
+	return reports, lostReports, nil
+}
+
+// checkLostNodes refuses to give up a node that answers and could take part.
+func (c *command) checkLostNodes(reports, lostReports []Report) error {
+	for _, lost := range lostReports {
+		name := c.formatNodes(lost.Node)
+		if lost.State.IsEmpty() {
+			return fmt.Errorf("node %s answers and has an empty data directory; omit it from --lost", name)
+		}
+		if slices.ContainsFunc(reports, lost.hasSameHistory) {
+			return fmt.Errorf("node %s answers and has the generation of the remaining nodes; "+
+				"omit it from --lost, or stop it first", name)
+		}
+	}
+	return nil
 }
 
 func (c *command) formatNodes(nodes ...ident.NodeID) string {
@@ -127,7 +150,7 @@ func (c *command) formatNodes(nodes ...ident.NodeID) string {
 
 // startGeneration takes the reports of nodes that may be running. The plan that it applies comes from frozen ones.
 func (c *command) startGeneration(reports []Report) (Result, error) {
-	preview, err := ComputePlan(c.layout, reports, c.request)
+	preview, err := c.computePreview(reports)
 	if err != nil || len(preview.Groups) == 0 && !slices.ContainsFunc(reports, c.isWaiting) {
 		return Result{}, err
 	}
@@ -143,10 +166,32 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 		return Result{}, fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	if !c.request.allowsPlan(plan) {
-		return Result{Plan: plan}, fmt.Errorf("%w with --accept-loss: the frozen nodes may lack commits", ErrInterrupted)
+		return Result{Plan: plan}, fmt.Errorf("%w: the frozen nodes may lack more commits than the command accepts; "+
+			"run it without --apply and --accept-loss to see the plan", ErrInterrupted)
 	}
-	_, err = c.runStep(survivors, Step{Plan: plan})
+	// A directory applies one plan for each token. Of two overlapping commands, only one gets past the first node.
+	if _, err := c.runStep(survivors[:1], Step{Plan: plan}); err != nil {
+		return Result{}, err
+	}
+	_, err = c.runStep(survivors[1:], Step{Plan: plan})
 	return Result{Plan: plan, IsApplied: err == nil}, err
+}
+
+// computePreview returns the plan for nodes that may be running. One of them may have reported evidence of entries that
+// were committed after the reports of the replicas, so only later reports of those replicas can show a loss.
+func (c *command) computePreview(reports []Report) (*Plan, error) {
+	plan, err := ComputePlan(c.layout, reports, c.request)
+	if err != nil || !slices.ContainsFunc(plan.Groups, func(group GroupPlan) bool { return group.Loss.Witness != 0 }) {
+		return plan, err
+	}
+	later, _, err := c.inspectNodes()
+	if err != nil {
+		return nil, err
+	}
+	for index := range later {
+		later[index] = later[index].withEvidence(reports[index])
+	}
+	return ComputePlan(c.layout, later, c.request)
 }
 
 // isWaiting reports a node that needs a new generation even if no group changes.

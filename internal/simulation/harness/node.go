@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -56,9 +57,10 @@ type Node struct {
 
 // process is one lifetime of an engine.
 type process struct {
-	node      *Node
-	engine    *engine.Engine
-	lifecycle *generation.Lifecycle
+	node        *Node
+	engine      *engine.Engine
+	lifecycle   *generation.Lifecycle
+	reportCache recovery.ReportCache
 	// inputs are the frames and link events that the next iteration of the loop delivers.
 	inputs []func()
 	// connections has, by peer index, the connection that this process believes to be open.

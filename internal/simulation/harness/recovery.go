@@ -14,6 +14,16 @@ func (n *Node) Recover(request recovery.Request) (recovery.Result, error) {
 	return recovery.Run(n.GetEngine().GetTopology(), request, n.BroadcastRecoveryStep)
 }
 
+// NewAcceptingRequest previews the recovery without lost at this running node, and returns a request that accepts it.
+func (n *Node) NewAcceptingRequest(lost []ident.NodeID) recovery.Request {
+	request := recovery.Request{Lost: lost, AcceptsLoss: true}
+	// The request itself fails with any error of its preview.
+	if preview, _ := n.Recover(recovery.Request{Lost: lost}); preview.Plan != nil {
+		request.EmptyGroups = preview.Plan.ListEmptyGroups()
+	}
+	return request
+}
+
 // ListSilentNodes returns the members that do not answer this running node.
 func (n *Node) ListSilentNodes() (silent []ident.NodeID) {
 	for _, member := range n.GetEngine().GetTopology().ListMembers() {
@@ -44,7 +54,9 @@ func (n *Node) runRecoveryStep(step recovery.Step) recovery.Answer {
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: n.cluster.config.Settings, Clock: &n.clock, Lifecycle: p.lifecycle, Wake: p.wakeLoop,
 	}
-	report, err := engine.RecoveryNode{Config: config, Engine: p.engine, Freeze: n.Freeze, WithStorage: n.WithStorage}.RunStep(step)
+	report, err := engine.RecoveryNode{
+		Config: config, Engine: p.engine, Freeze: n.Freeze, WithStorage: n.WithStorage, Cache: &p.reportCache,
+	}.RunStep(step)
 	if n.disk.GetState().Generation != previous {
 		n.restartEngine()
 	}
