@@ -60,7 +60,7 @@ type DevCluster struct {
 func NewCommand(name string, application fencetx.Application, options Options) *cobra.Command {
 	root := &cobra.Command{Use: name, Short: options.Short, SilenceErrors: true, SilenceUsage: true}
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
-	root.AddCommand(newDevCommand(options), newInitCommand(), newTopologyCommand(), newTokenCommand(), newNodeCommand(application, options), newStatusCommand(), newFaultCommand(), newDeclareCurrentCommand())
+	root.AddCommand(newDevCommand(options), newInitCommand(), newTopologyCommand(), newTokenCommand(), newNodeCommand(application, options), newStatusCommand(), newFaultCommand())
 	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand())
 	root.AddCommand(newRecordsCommand(), newRecoverCommand(), newFreeCommand(), newCheckArchiveCommand())
 	root.AddCommand(newExportReplicasCommand(), newDiscardCommand())

@@ -182,28 +182,3 @@ func formatTable(rows [][]any) string {
 	_ = table.Flush()
 	return text.String()
 }
-
-func newDeclareCurrentCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "declare-current [GROUP]",
-		Short: "Let a restarted node's replicas stop waiting for unreachable members",
-		Long: "Declare that the disk of the node at --url is neither wiped nor an older copy, so that its recovering replica of GROUP,\n" +
-			"or of every group, may form a quorum without the unreachable member. A false declaration can lose acknowledged commits.",
-		Args: cobra.MaximumNArgs(1),
-	}
-	remote := AddRemoteFlags(command, adminTimeout)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ctx, cancel := remote.NewContext(command)
-		defer cancel()
-		groups, err := remote.newAdminClient().DeclareCurrent(ctx, strings.Join(arguments, ""))
-		if err != nil {
-			return err
-		}
-		text := "Declared current: " + strings.Join(groups, ", ")
-		if len(groups) == 0 {
-			text = "The node has no recovering replica."
-		}
-		return PrintResult(command, &adminv1.DeclareCurrentResponse{Groups: groups}, text)
-	}
-	return command
-}

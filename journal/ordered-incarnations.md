@@ -26,9 +26,25 @@ to confirm its ID under the new descriptor. Two of three voters have stored any 
 
 `test/model/incarnation_test.go` searches one move with a clone of each node, and omits each clause in turn. It has no log and no lost disk.
 It found a fault in the implemented fix: an original that had not joined yet used reports from before the promotion. A promotion now discards them.
-It does not cover a voter that is paused throughout its own demotion and a later promotion of its clone; that voter asks for no confirmation.
+
+### A voter that misses its demotion
+
+A voter that was paused throughout its demotion and the promotion of its clone saw itself as a voter in both descriptors, asked for no
+confirmation, and formed a quorum with the voter that the clone had omitted. `TestPausedVoterMissesDemotion` reproduced that at the first attempt.
+
+| option | result, by reasoning |
+| --- | --- |
+| Confirm after every skipped descriptor | A voter that has missed one move needs both other voters, so the group stops where Raft would serve. |
+| Store each voter's promotion epoch in the descriptor | Exact, but a new format, and one more field for every writer of descriptors to get right. |
+| No omission for a former member | In four nodes, no node could replace a silent voter twice. |
+| Count the epochs (chosen) | An epoch moves one node one step, so a hidden demotion needs two epochs beyond the visible changes. One move with its change of placement leaves one. A voter that has missed two moves may need both other voters once. |
+
+The model has this history too, and finds the second quorum without the count.
 
 ## Declarations
 
-A declared copy whose original resumes looks the same as a declared restart. Trusting the higher ID failed `TestDeclaredCopyIgnoresOriginal`, so a
-declared replica recovers again when a member that lacked its ID returns. Only the removal of `declare-current` ends both of its known issues.
+A declared copy whose original resumed looked the same as a declared restart. Trusting the higher ID let the copy win an election without the last
+commit. Making it recover again when a member returned stopped the group. Neither could be right, so `declare-current` is removed, and `recover` ends the wait.
+
+Several tests had used a false declaration to make a group lose a commit. They now start the silent nodes on old disks for a while, which
+has the same effect, and then return the newer disks.

@@ -101,13 +101,6 @@ func (c *Client) InjectDiskFault(ctx context.Context, request *adminv1.InjectDis
 	return err
 }
 
-// DeclareCurrent asserts that the node's replica of group, or every recovering replica if group is
-// empty, has a current disk. It returns the names of the groups that it applied to.
-func (c *Client) DeclareCurrent(ctx context.Context, group string) ([]string, error) {
-	response, err := callMethod(ctx, c, c.service.DeclareCurrent, &adminv1.DeclareCurrentRequest{Group: group})
-	return response.GetGroups(), err
-}
-
 func callMethod[Request, Response any](ctx context.Context, client *Client,
 	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
 	response, err := method(ctx, connect.NewRequest(request))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -88,7 +89,7 @@ func (g *group) admitMessage(m *member, kind messageKind, version uint64, r *wir
 		if r.Err != nil {
 			return false
 		}
-		g.mergeVector(m, received)
+		g.mergeVector(received)
 		m.hasStoredOwnID = received[g.host.config.Self] == g.admission.ownID && version >= g.admission.promotionVersion
 	}
 	m.admittedNonce = g.admission.vector[m.peer.id].Nonce
@@ -103,7 +104,7 @@ func (g *group) admitMessage(m *member, kind messageKind, version uint64, r *wir
 	return isAdmitted && (kind.hasVector() || g.admission.promotionVersion == 0)
 }
 
-func (g *group) mergeVector(sender *member, received incarnation.Vector) {
+func (g *group) mergeVector(received incarnation.Vector) {
 	h, state := g.host, &g.admission
 	raised := state.vector.MergeVector(received)
 	if len(raised) > 0 {
@@ -122,10 +123,6 @@ func (g *group) mergeVector(sender *member, received incarnation.Vector) {
 		}
 	}
 	g.resolveRefusal()
-	if slices.Contains(g.recovery.uninformedMembers, sender) {
-		// The declared disk may be a copy, whose original has since had a quorum with sender.
-		g.leaveRaft()
-	}
 }
 
 // isReplaced reports that a member has sent a higher ID of this node.
@@ -187,9 +184,28 @@ func (g *group) trackPromotion(previous *topology.Descriptor) {
 	state, wasVoter := &g.admission, previous.HasVoter(g.host.config.Self)
 	isContinuous := (wasVoter || state.isBrieflyDemoted) && g.descriptor.Epoch == previous.Epoch+1
 	state.isBrieflyDemoted = isContinuous && !g.isVoter() && len(g.descriptor.Voters) <= minVoterCount
-	if g.isVoter() && !wasVoter && !isContinuous {
+	hasStayedVoter := wasVoter && !mayHideDemotion(previous, &g.descriptor)
+	if g.isVoter() && !hasStayedVoter && !isContinuous {
 		g.beginPromotion()
 	}
+}
+
+// mayHideDemotion reports that the epochs between two descriptors suffice to demote and promote a voter of both. An
+// epoch moves at most one node one step, so that takes two more than the visible changes.
+func mayHideDemotion(previous, next *topology.Descriptor) bool {
+	stepCount := countDifferences(previous.Voters, next.Voters) + countDifferences(previous.ListMembers(), next.ListMembers())
+	return next.Epoch >= previous.Epoch+stepCount+2
+}
+
+// countDifferences returns the number of nodes that are in exactly one of two sets.
+func countDifferences(left, right []ident.NodeID) uint64 {
+	count := len(left) + len(right)
+	for _, node := range left {
+		if slices.Contains(right, node) {
+			count -= 2
+		}
+	}
+	return uint64(count)
 }
 
 // beginPromotion stops the Raft messages of a former learner until isConfirmedByVoters. A clone of a learner may have

@@ -1,11 +1,10 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -80,31 +79,37 @@ func checkUnreachedClone(t *testing.T, dropsNotices bool) {
 	c.checkOriginalFormsNoQuorum(original)
 }
 
-// electsOriginalAfterRestart restarts node 2 while it reaches the original and node 1, which still accepts the clone.
-func electsOriginalAfterRestart(t *testing.T) bool {
-	c := newSettledCluster(t, Config{})
-	original := c.startClone()
-	clone := c.getNode(3)
-	c.nodes[2], c.packets = original, nil
-	c.blockLink(1, 3)
-	original.expectedErr = ErrReplaced
-	c.restartNode(2, nil)
-	c.waitUntil("node 2 stops the original", func() bool { return original.host == nil })
-	c.nodes[2], c.packets = clone, nil
-	c.healLinks()
-	c.isolateNode(2)
-	c.runFor(time.Second)
-	c.commitProposals(c.waitForLeader(1), 1)
-	c.nodes[2], c.packets = original, nil
-	c.healLinks()
-	c.isolateNode(1)
-	term := c.getStatus(2).Term
-	c.runFor(10 * time.Second)
-	return c.getStatus(2).Term != term
-}
-
+// Node 2 restarts, also on a disk from before the clone, while it reaches the original. No refusal reaches the original.
 func TestRestartedPeerMissesClone(t *testing.T) {
-	requireEqual(t, "election without the last commit", electsOriginalAfterRestart(t), false)
+	for _, hasOldDisk := range []bool{false, true} {
+		c := newSettledCluster(t, Config{})
+		var disk *memdisk.Disk
+		if hasOldDisk {
+			disk = c.getNode(2).disk.Clone()
+		}
+		original := c.startClone()
+		clone, originalID := c.getNode(3), original.host.groups[0].admission.ownID
+		c.filter = func(p *packet) bool {
+			isToOriginal := p.to == 3 && c.getNode(3) == original
+			return !isToOriginal || !p.getKind().hasVector() || c.getNode(p.from).host.groups[0].admission.vector[3] == originalID
+		}
+		c.nodes[2], c.packets = original, nil
+		c.isolateNode(1)
+		c.restartNode(2, disk)
+		c.runFor(time.Second)
+		c.healLinks()
+		c.blockLink(1, 3)
+		c.runFor(time.Second)
+		c.nodes[2], c.packets = clone, nil
+		c.healLinks()
+		c.isolateNode(2)
+		c.runFor(time.Second)
+		c.commitProposals(c.waitForLeader(1, 3), 1)
+		c.nodes[2], c.packets = original, nil
+		c.healLinks()
+		c.isolateNode(1)
+		c.requireNoLeader(10*time.Second, 2, 3)
+	}
 }
 
 // Both peers restart while the clone is paused, and the original resumes. They have stored the ID of the clone.
@@ -179,30 +184,24 @@ func TestLateNamedPredecessorNeedsNoRecovery(t *testing.T) {
 	c.waitForRecovery(1, 2, 4)
 }
 
-// checkLeaderIsKnown returns an error if node 1 has no leader after 10 s.
-func (c *testCluster) checkLeaderIsKnown() error {
-	if c.runFor(10 * time.Second); c.getStatus(1).Leader == 0 {
-		return errors.New("a quorum of current voters has no leader")
-	}
-	return nil
-}
-
-// Only node 3 knows the first process of node 1, and no other voter can confirm the second.
-func TestReturningPeerUndoesDeclaration(t *testing.T) {
+// Only node 3 knows the first process of node 1. It returns after a plan has given up node 2, which stays down.
+func TestReturningPeerStopsRecoveredGroup(t *testing.T) {
 	c := newSettledCluster(t, Config{})
 	c.isolateNode(3)
 	c.crashNode(2)
 	c.restartNode(1, nil)
 	c.runFor(time.Second)
-	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.restartWithPlan(1, 3)
+	c.runFor(time.Second)
 	c.healLinks()
-	knownbug.ExpectFailure(t, "returning-peer-undoes-declaration", c.checkLeaderIsKnown())
-	requireEqual(t, "error of DeclareCurrent", c.getNode(1).host.DeclareCurrent(1), nil)
+	c.runFor(10 * time.Second)
+	requireEqual(t, "node 1 knows a leader", c.getStatus(1).Leader != 0, true)
 	c.commitProposals(c.waitForLeader(1, 3), 1)
 }
 
-// electsDeclaredCopy declares a current copy of node 3's disk. The original then commits with node 1 while the copy is paused.
-func (c *testCluster) electsDeclaredCopy(meetsPeerFirst bool) bool {
+// electsUnrecoveredCopy starts a copy of node 3's disk that does not reach node 1. The original then commits with node 1
+// while the copy is paused.
+func (c *testCluster) electsUnrecoveredCopy(meetsPeerFirst bool) bool {
 	original := c.getNode(3)
 	clone := &testNode{id: 3, disk: original.disk.Clone()}
 	c.nodes[2], c.packets = clone, nil
@@ -212,7 +211,6 @@ func (c *testCluster) electsDeclaredCopy(meetsPeerFirst bool) bool {
 	}
 	c.startNode(3)
 	c.runFor(time.Second)
-	requireEqual(c.t, "error of DeclareCurrent", clone.host.DeclareCurrent(1), nil)
 	c.nodes[2], c.packets = original, nil
 	c.healLinks()
 	c.isolateNode(2)
@@ -228,23 +226,17 @@ func (c *testCluster) electsDeclaredCopy(meetsPeerFirst bool) bool {
 	return c.getStatus(2).Term != term
 }
 
-func TestDeclaredCopyIgnoresOriginal(t *testing.T) {
-	requireEqual(t, "election without the last commit", newSettledCluster(t, Config{}).electsDeclaredCopy(false), false)
-}
-
-func TestDeclaredCopyFormsSecondQuorum(t *testing.T) {
-	var violation error
-	if newSettledCluster(t, Config{}).electsDeclaredCopy(true) {
-		violation = errors.New("the declared copy and node 2 hold an election without the last commit")
+func TestUnrecoveredCopyFormsSecondQuorum(t *testing.T) {
+	for _, meetsPeerFirst := range []bool{false, true} {
+		isElected := newSettledCluster(t, Config{}).electsUnrecoveredCopy(meetsPeerFirst)
+		requireEqual(t, "election without the last commit", isElected, false)
 	}
-	knownbug.ExpectFailure(t, "declared-copy-forms-second-quorum", violation)
 }
 
-func TestDeclarationCoversLaterClone(t *testing.T) {
+func TestRestartedOriginalMissesLaterClone(t *testing.T) {
 	for _, isCloneReachable := range []bool{true, false} {
 		c := newClusterWithSpare(t, Config{})
 		c.restartNode(3, nil)
-		requireEqual(t, "error of DeclareCurrent", c.getNode(3).host.DeclareCurrent(1), nil)
 		c.runFor(3 * time.Second)
 		original := c.startClone()
 		if !isCloneReachable {
@@ -270,7 +262,8 @@ func TestUnstoredPredecessorCountsAsClone(t *testing.T) {
 	c.crashNode(1)
 	c.getNode(1).disk = memdisk.New()
 	c.deliverLateNotice()
-	requireEqual(t, "error of checkLeaderIsKnown", c.checkLeaderIsKnown(), nil)
+	c.runFor(10 * time.Second)
+	requireEqual(t, "node 1 knows a leader", c.getStatus(1).Leader != 0, true)
 	c.commitProposals(c.waitForLeader(1, 2), 1)
 }
 
@@ -349,11 +342,13 @@ func TestOmittedVoterMissesClone(t *testing.T) {
 	c.checkOmittedVoterFormsNoQuorum()
 }
 
-func (c *testCluster) checkOmittedVoterFormsNoQuorum() {
+// checkOmittedVoterFormsNoQuorum pauses node 4, which then takes steps, and starts its clone as a learner.
+func (c *testCluster) checkOmittedVoterFormsNoQuorum(steps ...topology.MemberState) {
 	c.runFor(time.Second)
 	c.healLinks()
 	original := c.getNode(4)
 	c.nodes[3], c.packets = &testNode{id: 4, disk: original.disk.Clone()}, nil
+	c.changeMember(1, 4, steps...)
 	c.isolateNode(2)
 	c.startNode(4)
 	c.waitForRecovery(4)
@@ -364,10 +359,34 @@ func (c *testCluster) checkOmittedVoterFormsNoQuorum() {
 	c.healLinks()
 	c.isolateNode(1)
 	c.isolateNode(3)
-	for _, id := range []ident.NodeID{2, 4} {
-		c.getNode(id).host.SetDescriptor(1, *c.getNode(1).host.GetDescriptor(1))
-	}
+	c.sendDescriptor(1, 2, 4)
 	c.requireNoLeader(10*time.Second, 2, 4)
+}
+
+// sendDescriptor stands for gossip through nodes outside the group.
+func (c *testCluster) sendDescriptor(source ident.NodeID, targets ...ident.NodeID) {
+	for _, id := range targets {
+		c.getNode(id).host.SetDescriptor(1, *c.getDescriptor(source))
+	}
+}
+
+// Voter 4 is paused throughout its demotion and the promotion of its clone, so it is a voter in every descriptor that it sees.
+func TestPausedVoterMissesDemotion(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.changeMember(1, 4, learner)
+	c.waitForRecovery(4)
+	c.changeMember(1, 4, voter)
+	c.checkOmittedVoterFormsNoQuorum(learner)
+}
+
+// Voter 2 misses the whole move from node 3 to node 4, and returns when the leader has failed.
+func TestMissedMoveNeedsConfirmation(t *testing.T) {
+	c := newClusterWithSpare(t, Config{})
+	c.isolateNode(2)
+	c.moveReplica(1, 3, 4)
+	c.crashNode(1)
+	c.healLinks()
+	c.commitProposals(c.waitForLeader(2, 4), 1)
 }
 
 func TestReplacedProcessMissesRefusal(t *testing.T) {

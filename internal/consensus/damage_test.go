@@ -239,14 +239,14 @@ func TestStoreOlderThanLogServes(t *testing.T) {
 	}
 }
 
-func TestDamagedReplicaDeclaredCurrent(t *testing.T) {
+func TestDamagedReplicasAwaitIntactMember(t *testing.T) {
 	c, earlier := newRolledBackCluster(t)
 	c.getNode(2).disk.RollBackStore(earlier[1])
 	c.getNode(3).disk.DamageLog(2, 0)
 	for range 2 {
 		for _, id := range []ident.NodeID{2, 3} {
 			c.restartNode(id, nil)
-			requireEqual(t, "DeclareCurrent is refused", c.getNode(id).host.DeclareCurrent(1) != nil, true)
+			requireEqual(t, "the replica is damaged", c.getStatus(id).Damage != "", true)
 		}
 		c.requireNoLeaderFor(3 * time.Second)
 	}

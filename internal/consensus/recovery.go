@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -29,8 +28,6 @@ type recovery struct {
 	finalPosition storage.Position
 	// copied is the last entry that the replica has copied from a learner.
 	copied entryID
-	// uninformedMembers lacked the replica's ID when an operator declared its disk current.
-	uninformedMembers []*member
 }
 
 type positionReport struct {
@@ -197,24 +194,4 @@ func (h *Host) HasJoinedAll() bool {
 func (h *Host) IsRecoveringVoter(group ident.GroupID) bool {
 	g := h.groupsByID[group]
 	return g.isVoter() && !g.recovery.isComplete
-}
-
-// DeclareCurrent ends the recovery of the local replica of group on an operator's statement that its
-// disk is intact. If the disk is old, committed entries may be lost.
-func (h *Host) DeclareCurrent(group ident.GroupID) error {
-	g := h.groupsByID[group]
-	if g == nil || !g.isVoter() {
-		return fmt.Errorf("node %d is no voter of group %d", h.config.Self, group)
-	}
-	if reason := g.directoryEntry.damage.getReason(); reason != "" {
-		return fmt.Errorf("the replica of group %d is damaged, and is not current until its peers have repaired it: %s", group, reason)
-	}
-	if !g.recovery.isComplete {
-		g.ensureIncarnation()
-		g.logger.Warn("operator declared the disk current", "term", g.term, "last_index", g.log.getLastIndex())
-		g.recovery.isComplete = true
-		g.recovery.uninformedMembers = slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m.hasStoredOwnID })
-		g.joinRaft()
-	}
-	return nil
 }

@@ -136,10 +136,9 @@ func TestRestartWithDeadMember(t *testing.T) {
 	c.requireNoLeader(5*time.Second, 1, 2)
 	requireEqual(t, "WaitingFor is node 3", slices.Equal(c.getStatus(2).WaitingFor, []ident.NodeID{3}), true)
 
-	requireEqual(t, "DeclareCurrent of an unknown group fails", c.getNode(2).host.DeclareCurrent(9) != nil, true)
-	requireEqual(t, "DeclareCurrent error", c.getNode(2).host.DeclareCurrent(1), nil)
+	c.restartWithPlan(1, 2)
 	c.commitProposals(c.waitForLeader(1, 2), 1)
-	requireEqual(t, "IsRecovered", c.getStatus(2).IsRecovered, true)
+	c.waitForRecovery(1, 2)
 }
 
 func TestAcknowledgementOfPreviousIncarnationIsIgnored(t *testing.T) {

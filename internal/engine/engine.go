@@ -405,21 +405,6 @@ func (e *Engine) runMaintenance() {
 	e.reconcileGroups()
 }
 
-// DeclareCurrent is the operator's statement that this node's disk has all of group's state (rule F10).
-func (e *Engine) DeclareCurrent(group ident.GroupID) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isClosed {
-		return e.executors[0].newStopped()
-	}
-	defer e.wakeDriver()
-	if err := e.host.DeclareCurrent(group); err != nil {
-		return err
-	}
-	e.progress.DeclareCurrent(group)
-	return nil
-}
-
 // Drain hands over every leadership, and takes none again.
 func (e *Engine) Drain() {
 	e.mutex.Lock()

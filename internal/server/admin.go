@@ -11,7 +11,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/transport"
 )
@@ -138,27 +137,4 @@ func (s *Server) findPeers(names []string) ([]ident.NodeID, error) {
 		peers = append(peers, selections[name]...)
 	}
 	return slices.DeleteFunc(peers, func(id ident.NodeID) bool { return id == s.config.ID }), nil
-}
-
-func (a adminService) DeclareCurrent(_ context.Context, request *connect.Request[adminv1.DeclareCurrentRequest]) (*connect.Response[adminv1.DeclareCurrentResponse], error) {
-	response := &adminv1.DeclareCurrentResponse{}
-	var recoveringGroups []string
-	for _, replica := range a.server.getNodeStatus().Replicas {
-		if replica.IsRecovered && len(replica.WaitingFor) == 0 || !consensus.Role(replica.Role).IsVoter() {
-			continue
-		}
-		recoveringGroups = append(recoveringGroups, replica.Group)
-		if request.Msg.Group != "" && request.Msg.Group != replica.Group {
-			continue
-		}
-		if err := a.server.getEngine().DeclareCurrent(ident.GroupID(replica.GroupId)); err != nil {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("group %s: %w (already declared: %q)", replica.Group, err, response.Groups))
-		}
-		a.server.logger.Warn("an operator declared the disk current", "group", replica.Group)
-		response.Groups = append(response.Groups, replica.Group)
-	}
-	if request.Msg.Group != "" && len(response.Groups) == 0 {
-		return nil, newArgumentError("group %q has no recovering replica on node %s; the recovering groups are %q", request.Msg.Group, a.server.config.Name, recoveringGroups)
-	}
-	return connect.NewResponse(response), nil
 }

@@ -43,6 +43,7 @@ func (c *changer) runGoals(goalCount int) {
 				c.faults.scheduleUndo(absence, c.faults.startOutage(c.cluster.GetNode(source)))
 			}
 		}
+		nodeCount := len(c.cluster.GetNodes())
 		controllers := []*harness.ClientTask{c.cluster.Spawn(func() { c.reachGoal(goal) })}
 		if c.drawBool(0.3) {
 			controllers = append(controllers, c.cluster.Spawn(func() { c.reachGoal(goal) }))
@@ -50,7 +51,7 @@ func (c *changer) runGoals(goalCount int) {
 		for _, controller := range controllers {
 			controller.Wait()
 		}
-		if goal.Change.AddsNode() {
+		if goal.Change.AddsNode() && len(c.cluster.GetNodes()) == nodeCount {
 			c.startNewNode()
 		}
 		c.reachedCount++
@@ -132,7 +133,7 @@ func (c *changer) reachGoal(goal membership.Goal) {
 		if !node.IsRunning() {
 			continue
 		}
-		c.waiveUnstartedNode(node.GetEngine())
+		c.startAwaitedNode(node.GetEngine())
 		layout := node.GetEngine().GetTopology()
 		progress, err := membership.Controller{Self: node.GetID(), Topology: layout, Cluster: controlledCluster{c, node.GetEngine(), node}}.Advance(goal)
 		c.cluster.Tracef("topology step at node %d in version %d: %+v", node.GetID(), layout.GetVersion(), progress)
@@ -148,13 +149,14 @@ func (c *changer) reachGoal(goal membership.Goal) {
 	}
 }
 
-// waiveUnstartedNode is the operator's declare-current for the leaders that wait only for the node that is being added.
-// They cannot know that it has never run.
-func (c *changer) waiveUnstartedNode(node *engine.Engine) {
+// startAwaitedNode is the operator's reaction to a leader that waits only for the node that is being added. The leader
+// cannot know that this node has never run.
+func (c *changer) startAwaitedNode(node *engine.Engine) {
 	status := node.GetStatus()
 	for _, group := range status.Groups {
-		if awaited := status.Progress[group.Group].AwaitedWitnesses; !c.faults.isActive && len(awaited) == 1 && int(awaited[0]) > len(c.cluster.GetNodes()) {
-			c.cluster.Tracef("the declaration of group %d has the error %v", group.Group, node.DeclareCurrent(group.Group))
+		awaited := status.Progress[group.Group].AwaitedWitnesses
+		if !c.faults.isActive && len(awaited) == 1 && int(awaited[0]) > len(c.cluster.GetNodes()) {
+			c.startNewNode()
 		}
 	}
 }

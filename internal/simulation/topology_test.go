@@ -110,14 +110,12 @@ func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
 			}
 		}
 	}
-	// A restarted group that hears only a minority of the nodes needs a declaration, and waits 3 s for their evidence.
-	s.RunFor(time.Second)
-	if err := s.GetNode(4).GetEngine().DeclareCurrent(s.getShard(4)); err != nil {
-		t.Fatal(err)
+	s.RunFor(4 * time.Second)
+	isApplied := func(g consensus.GroupStatus) bool {
+		return g.Group == s.getShard(4) && g.Leader != 0 && g.AppliedIndex == g.LastIndex
 	}
-	s.RunFor(3 * time.Second)
-	if status := s.GetNode(4).GetEngine().GetStatus(); status.Topology.GetVersion() != 0 || len(status.Coordinators) == 0 {
-		t.Fatalf("node 4 has version %d and the usage %+v, expected version 0 and a lock holder", status.Topology.GetVersion(), status.Coordinators)
+	if status := s.GetNode(4).GetEngine().GetStatus(); status.Topology.GetVersion() != 0 || !slices.ContainsFunc(status.Groups, isApplied) {
+		t.Fatalf("node 4 has version %d and the replicas %+v, expected version 0 and an applied log", status.Topology.GetVersion(), status.Groups)
 	}
 	for _, link := range links {
 		link.Restore()
@@ -346,20 +344,14 @@ func TestOldDiskSeesCreationAgain(t *testing.T) {
 
 func TestWipedFollowerAwaitsAllWitnesses(t *testing.T) {
 	t.Parallel()
-	if err := checkWitnessWait(t, false); err != nil {
+	if err := checkWitnessWait(t); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestEarlierFollowerSeesCreationAgain(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "earlier-follower-sees-creation-again", checkWitnessWait(t, true))
-}
-
 // checkWitnessWait wipes the two nodes with a commit of an added site, and stops the only witness. The follower starts with
 // a topology from before that site, and receives a mark of shard 1's leader before the missing change.
-// With isEarlierRelease, DeclareCurrent gives its empty replica the continuity that an earlier release infers from the creation.
-func checkWitnessWait(t *testing.T, isEarlierRelease bool) error {
+func checkWitnessWait(t *testing.T) error {
 	t.Helper()
 	s := startScenario(t, protocol.NewSettings())
 	source := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-5", "site-3"}})
@@ -397,11 +389,6 @@ func checkWitnessWait(t *testing.T, isEarlierRelease bool) error {
 		s.GetLink(follower.GetID(), id).Release()
 	}
 	s.RunFor(time.Second)
-	if isEarlierRelease {
-		if err := follower.GetEngine().DeclareCurrent(shard); err != nil {
-			t.Fatal(err)
-		}
-	}
 	source.Start()
 	s.RunFor(10 * time.Second)
 

@@ -131,8 +131,6 @@ func TestGroupWithoutAnIntactReplicaWaitsForTheOperator(t *testing.T) {
 	c.waitForStatusText(0, "site-02/shard-1 on "+c.Nodes[2].Name+" is damaged")
 	callUntilAnswered(t, url, "Quote", object{"voyages": []object{{"site": "site-03", "voyage": "ample"}}})
 	runCommand(t, 1, "status", "--check", "--url", url)
-	output, err := newCommand(t, t.Context(), "declare-current", "site-02/shard-1", "--url", url).CombinedOutput()
-	checkContains(t, fmt.Sprint(string(output), err), "is damaged", "exit status")
 
 	stdout, _ := runCommand(t, 0, "recover", "--accept-loss", "--url", url)
 	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "records of any age")

@@ -231,17 +231,14 @@ func TestRolledBackNodeRejoinsAndFormsNoStaleQuorum(t *testing.T) {
 	bookings.checkBookings(1)
 }
 
-func TestDeclareCurrentEndsTheWaitForADeadMember(t *testing.T) {
+func TestRecoverEndsTheWaitForADeadMember(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 3})
 	bookings := c.startLoad()
 	c.killNodes(0, 1)
 	checkNoError(t, c.Restart(1))
 	c.waitForStatusText(2, "site-02/shard-1 on site-02-node-1: waiting for site-01-node-1\n")
-	stdout, _ := runCommand(t, 0, "declare-current", "--url", c.Nodes[1].URL, "site-02/shard-1")
-	checkContains(t, stdout, "Declared current: site-02/shard-1\n")
-	stdout, _ = runCommand(t, 0, "declare-current", "--url", c.Nodes[1].URL)
-	checkContains(t, stdout, "site-01/shard-1", "site-03/coordinator-1")
+	runCommand(t, 0, "recover", "--lost", c.Nodes[0].Name, "--url", c.Nodes[1].URL)
 	bookings.waitForProgress()
 	bookings.checkBookings(1)
 }

@@ -1,6 +1,7 @@
 package hazards
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,17 +40,17 @@ func TestSingleRestartAwaitsAllWitnesses(t *testing.T) {
 	}
 }
 
-func TestDeclarationLeavesLeaderWaiting(t *testing.T) {
+func TestRecoveryLeavesLeaderWaiting(t *testing.T) {
 	s := newLossScenario(t)
 	s.crashNode(nodeQ)
 	for _, member := range lossMembers {
 		s.restartNode(member)
 	}
 	s.runFor(progressTimeout)
-	s.planRecovery(nodeZ)
-	s.declareCurrent(nodeX)
+	s.requireSetup(!slices.ContainsFunc(lossMembers, s.isServing), "the shard serves")
+	s.recoverAt(nodeX)
 	if !s.runUntil(stepTimeout, func() bool { return s.isServing(nodeX) }) {
-		t.Fatal("X does not serve after the declaration")
+		t.Fatal("X does not serve after the recovery")
 	}
 }
 

@@ -227,11 +227,10 @@ func TestUnannouncedCoordinatorCommitsEvent(t *testing.T) {
 	s := newScenario(t, withAddedCoordinator)
 	s.restartEmpty()
 	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.getStatus(nodeB).Instance.IsValid() }), "B has not joined")
+	// A first leader needs the evidence of every node, so the partition starts only when B serves.
+	isServing := func() bool { return s.getStatus(nodeB).Progress[coordinatorB].LastServedTerm != 0 }
+	s.requireSetup(s.runUntil(progressTimeout, isServing), "B does not serve")
 	s.partitionNode(nodeB, nodeA)
-	// The first leader on each of the two would wait for the other's evidence.
-	s.runFor(4 * deliveryDelay)
-	s.requireSetup(s.cluster.GetNode(nodeA).GetEngine().DeclareCurrent(coordinatorA) == nil, "the declaration failed")
-	s.requireSetup(s.cluster.GetNode(nodeB).GetEngine().DeclareCurrent(coordinatorB) == nil, "the declaration failed")
 	s.waitUntilSettled()
 	var expected []string
 	if s.waitForResponse(s.submitEvent(nodeB, "early", 0)).Err == nil {

@@ -41,6 +41,28 @@ func (s *scenario) cloneDisks(nodes ...ident.NodeID) (rollBack func()) {
 	}
 }
 
+// rollBackBriefly calls rollBack, so that nodes answer from old disks for duration. It then stops them, and returns
+// their present disks to them.
+func (s *scenario) rollBackBriefly(rollBack func(), duration time.Duration, nodes ...ident.NodeID) {
+	var disks []*memdisk.Disk
+	for _, node := range nodes {
+		s.crashNode(node)
+		disks = append(disks, s.cluster.GetNode(node).GetDisk())
+	}
+	rollBack()
+	s.runFor(duration)
+	for index, node := range nodes {
+		s.crashNode(node)
+		s.cluster.GetNode(node).ReplaceDisk(disks[index])
+	}
+}
+
+func (s *scenario) restartNodes(nodes ...ident.NodeID) {
+	for _, node := range nodes {
+		s.restartNode(node)
+	}
+}
+
 func (s *scenario) restartOnDisk(node ident.NodeID, disk *memdisk.Disk) {
 	s.crashNode(node)
 	s.cluster.GetNode(node).ReplaceDisk(disk)
@@ -157,32 +179,35 @@ func TestLeaderServesBeforeEvidence(t *testing.T) {
 	s.requireLossReported(shardX)
 }
 
-// After a false declaration, the group serves without a witness, and publishes the marks of a later term.
+// The witnesses answer from old disks, so the group serves. They then return with their evidence, and receive the marks
+// of a later term.
 func TestEvidenceReplacedUnchecked(t *testing.T) {
 	s := newLossScenario(t)
-	s.commitWithoutZ()()
-	s.isolateLossMembers()
-	s.runFor(stepTimeout)
-	s.declareCurrent(lossMembers...)
-	s.runFor(progressTimeout)
-	s.restoreLinks()
+	rollBackWitnesses := s.cloneDisks(lossWitnesses...)
+	loseCommit := s.commitWithoutZ()
+	s.runFor(evidenceDelay)
+	s.rollBackBriefly(func() { rollBackWitnesses(); loseCommit() }, progressTimeout, lossWitnesses...)
+	s.requireSetup(slices.ContainsFunc(lossMembers, s.isServing), "the shard does not serve")
+	s.restartNodes(lossWitnesses...)
 	s.requireLossReported(shardX)
 }
 
-// The group starts again from an empty log, in its first term, and gets further than before.
+// The whole cluster starts again from its first disks, and the group gets further in its first term than before. The
+// witnesses then return with their evidence.
 func TestRepeatedTermHidesLoss(t *testing.T) {
 	s := newLossScenario(t)
 	s.commitWriter(x)
-	for _, member := range lossMembers {
-		disk := memdisk.New()
-		s.requireSetup(disk.SaveState(s.cluster.GetNode(member).GetDisk().GetState()) == nil, "the instance is not saved")
-		s.restartOnDisk(member, disk)
-	}
-	s.isolateLossMembers()
-	s.runFor(stepTimeout)
-	s.declareCurrent(lossMembers...)
-	s.runFor(2 * progressTimeout)
-	s.restoreLinks()
+	s.runFor(evidenceDelay)
+	s.rollBackBriefly(func() {
+		for _, node := range s.cluster.GetNodes() {
+			disk := memdisk.New()
+			s.requireSetup(disk.SaveState(node.GetDisk().GetState()) == nil, "the instance is not saved")
+			s.restartOnDisk(node.GetID(), disk)
+		}
+	}, 3*progressTimeout, lossWitnesses...)
+	s.requireSetup(slices.ContainsFunc(lossMembers, s.isServing), "the shard does not serve")
+	// A running member would exit, because the witnesses know a process of its node with the same counter.
+	s.restartNodes(slices.Concat(lossMembers, lossWitnesses)...)
 	s.requireLossReported(shardX)
 }
 
@@ -230,16 +255,17 @@ func TestEarlierGenerationRejoins(t *testing.T) {
 	s.requireCommittedValue(1, x2)
 }
 
-// returnAfterFalseDeclaration declares the empty disk of Y current. X, which has the newest log, then returns.
-func (s *scenario) returnAfterFalseDeclaration() {
+// returnAfterOldDisks lets Y, with an empty disk, recover from Z and from an old disk of X. X then returns with the newest log.
+func (s *scenario) returnAfterOldDisks() {
 	s.t.Helper()
+	rollBack := s.cloneDisks(nodeX)
 	s.commitWithoutZ()
 	s.runFor(evidenceDelay)
-	s.crashNode(nodeX)
-	s.wipeDisks(nodeY)
-	s.restoreLinks()
-	s.runFor(time.Second)
-	s.declareCurrent(nodeY)
+	s.rollBackBriefly(func() {
+		rollBack()
+		s.wipeDisks(nodeY)
+		s.restoreLinks()
+	}, stepTimeout, nodeX)
 	s.requireNoStaleRead(stepTimeout)
 	s.requireSetup(s.hasLoss(nodeZ, shardX), "Z reports no loss")
 	s.restartNode(nodeX)
@@ -248,7 +274,7 @@ func (s *scenario) returnAfterFalseDeclaration() {
 
 func TestNewestReplicaRefusesRecovery(t *testing.T) {
 	s := newLossScenario(t)
-	s.returnAfterFalseDeclaration()
+	s.returnAfterOldDisks()
 	s.recoverAt(nodeX)
 	s.requireCommittedValue(1, x)
 }
@@ -365,25 +391,20 @@ func (s *scenario) requireSameInstance(node, reference ident.NodeID) {
 	}
 }
 
-// Z has committed descriptors, whose entries B and Y lose. They continue without Z after a false declaration.
+// Z has committed descriptors, whose entries B and Y lose. They continue after reports from an old disk of Z.
 func TestDivergentReplicaReturns(t *testing.T) {
 	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorB, nodeB, nodeY, nodeZ))
 	s.runFor(progressTimeout)
-	rollBack := s.cloneDisks(nodeB, nodeY)
+	rollBack := s.cloneDisks(nodeB, nodeY, nodeZ)
 	s.cluster.GetNode(nodeB).GetEngine().RequestPlacement(
 		consensus.PlacementRequest{Group: coordinatorB, Previous: []ident.NodeID{nodeB, nodeY, nodeZ}, Next: []ident.NodeID{nodeB, nodeZ, nodeY}})
 	s.runFor(time.Second)
-	s.partitionNode(nodeZ, nodeB, nodeY)
 	getMemberState := func() topology.MemberState {
 		return s.getStatus(nodeZ).Topology.GetGroup(coordinatorB).Descriptor.GetMemberState(nodeZ)
 	}
-	rollBack()
-	s.runFor(time.Second)
-	for _, node := range []ident.NodeID{nodeB, nodeY} {
-		s.requireSetup(s.cluster.GetNode(node).GetEngine().DeclareCurrent(coordinatorB) == nil, "the declaration failed")
-	}
+	s.rollBackBriefly(rollBack, stepTimeout, nodeZ)
 	s.runFor(stepTimeout)
-	s.restoreLinks()
+	s.restartNode(nodeZ)
 	s.runFor(progressTimeout)
 	if getMemberState() != topology.MemberVoter || s.hasLoss(nodeB, coordinatorB) {
 		t.Fatalf("Z is no voter, or B reports a loss: %+v", s.getStatus(nodeZ).Groups)

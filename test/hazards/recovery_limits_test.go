@@ -112,7 +112,7 @@ func TestLargeClusterWaivesWitness(t *testing.T) {
 	s.requireLossReported(shardX)
 }
 
-// Only X has the commit and its evidence. The others return to old disks, and replace X after a false declaration.
+// Only X has the commit and its evidence. The others return to old disks, recover beside an old disk of X, and replace X.
 func TestRemovalDeletesLastCopy(t *testing.T) {
 	s := newReplacedLastCopyScenario(t)
 	s.restartNode(nodeX)
@@ -128,15 +128,11 @@ func TestRemovalDeletesLastCopy(t *testing.T) {
 // newReplacedLastCopyScenario leaves X down with the only copy of a commit, after shardX has replaced it.
 func newReplacedLastCopyScenario(t *testing.T) *scenario {
 	s := newScenario(t, withReplicas(shardX, lossMembers...), func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
-	others := append([]ident.NodeID{nodeY, nodeZ}, lossWitnesses...)
 	s.runFor(time.Second)
-	rollBack := s.cloneDisks(others...)
+	rollBack := s.cloneDisks(slices.Concat(lossMembers, lossWitnesses)...)
 	s.commitWriter(x)
 	s.runFor(evidenceDelay)
-	s.crashNode(nodeX)
-	rollBack()
-	s.runFor(stepTimeout)
-	s.declareCurrent(nodeY, nodeZ)
+	s.rollBackBriefly(rollBack, stepTimeout, nodeX)
 	s.runFor(progressTimeout)
 	s.requireSetup(!s.getStatus(nodeY).Topology.GetGroup(shardX).Descriptor.HasMember(nodeX), "X is still a member")
 	return s

@@ -108,7 +108,7 @@ func TestRecoveryPrefersLongerLog(t *testing.T) {
 // Y and Z have entries of a later term than X, all from a leader that has refused service.
 func TestRecoveryPrefersRefusingLeader(t *testing.T) {
 	s := newLossScenario(t)
-	s.returnAfterFalseDeclaration()
+	s.returnAfterOldDisks()
 	if plan := s.planRecovery(nodeZ); plan.Descriptor.Voters[0] != nodeX {
 		t.Fatalf("the plan is {%v}, expected X, which has every commit", plan)
 	}
@@ -151,14 +151,6 @@ func TestRecoveryPrefersEmptiedStore(t *testing.T) {
 func (s *scenario) isServing(node ident.NodeID) bool {
 	replica, history := s.getReplica(node), s.getStatus(node).Progress[shardX]
 	return replica.Leader == node && !history.IsRefusing && history.LastServedTerm == replica.Term
-}
-
-func (s *scenario) declareCurrent(nodes ...ident.NodeID) {
-	s.t.Helper()
-	for _, node := range nodes {
-		err := s.cluster.GetNode(node).GetEngine().DeclareCurrent(shardX)
-		s.requireSetup(err == nil, "the declaration on node %d failed: %v", node, err)
-	}
 }
 
 // A topology command repeats its request throughout the recovery.

@@ -3,10 +3,11 @@ package model
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"testing"
 )
 
-// Node 3 replaces node 2 in a group, and one node has a clone with a higher ID. The model has no log: it requires that
+// A group changes its members, and one node has a clone with a higher ID. The model has no log: it requires that
 // the original and the clone never each have a voter of their own in one descriptor of three voters.
 
 const (
@@ -15,9 +16,14 @@ const (
 	cloneIndex = moveNodeCount
 )
 
-// moveDescriptors has the bit sets of each epoch.
-var moveDescriptors = [...]struct{ voters, members uint8 }{
-	{0b0111, 0b0111}, {0b0111, 0b1111}, {0b1111, 0b1111}, {0b1011, 0b1111}, {0b1011, 0b1011},
+// moveDescriptor has bit sets of nodes.
+type moveDescriptor struct{ voters, members uint8 }
+
+// moveHistories has the descriptors of each epoch. In the first, node 3 replaces node 2. In the second it does so
+// after a demotion.
+var moveHistories = [...][]moveDescriptor{
+	{{0b0111, 0b0111}, {0b0111, 0b1111}, {0b1111, 0b1111}, {0b1011, 0b1111}, {0b1011, 0b1011}},
+	{{0b1111, 0b1111}, {0b0111, 0b1111}, {0b1111, 0b1111}, {0b1011, 0b1111}, {0b1011, 0b1011}},
 }
 
 const (
@@ -28,6 +34,7 @@ const (
 	clauseNewestDescriptor clause = "a report has the descriptor of its sender"
 	clauseDiscardReports   clause = "a promotion discards the earlier reports"
 	clauseConfirmPromotion clause = "the voters confirm a promoted learner"
+	clauseCountEpochs      clause = "a voter that may have missed its demotion counts as promoted"
 )
 
 type moveProcess struct {
@@ -44,8 +51,9 @@ type moveState struct {
 }
 
 type moveModel struct {
-	clonedNode int
-	omitted    clause
+	descriptors []moveDescriptor
+	clonedNode  int
+	omitted     clause
 }
 
 func (m moveModel) getNodeBit(index int) uint8 {
@@ -56,7 +64,7 @@ func (m moveModel) getNodeBit(index int) uint8 {
 }
 
 func (m moveModel) isVoter(s *moveState, index int) bool {
-	return moveDescriptors[s.processes[index].epoch].voters&m.getNodeBit(index) != 0
+	return m.descriptors[s.processes[index].epoch].voters&m.getNodeBit(index) != 0
 }
 
 func (m moveModel) isActiveVoter(s *moveState, index int, epoch uint8) bool {
@@ -70,7 +78,15 @@ func (m moveModel) admitsSender(s *moveState, receiver, sender int) bool {
 
 func (m moveModel) adoptEpoch(s *moveState, index int, epoch uint8) {
 	p, wasVoter := &s.processes[index], m.isVoter(s, index)
-	p.epoch = max(p.epoch, epoch)
+	if epoch <= p.epoch {
+		return
+	}
+	previous, next := m.descriptors[p.epoch], m.descriptors[epoch]
+	stepCount := bits.OnesCount8(previous.voters^next.voters) + bits.OnesCount8(previous.members^next.members)
+	if int(epoch-p.epoch) >= stepCount+2 && m.omitted != clauseCountEpochs {
+		wasVoter = false
+	}
+	p.epoch = epoch
 	if (p.hasJoined || m.omitted != clauseDiscardReports) &&
 		!wasVoter && m.isVoter(s, index) && m.omitted != clauseConfirmPromotion {
 		p.isPromoted, p.reporters = p.hasJoined, 0
@@ -82,7 +98,7 @@ func (m moveModel) receiveReport(s *moveState, index, reporterIndex int) {
 	nodes := m.getNodeBit(index) | m.getNodeBit(reporterIndex)
 	isAdmitted := m.admitsSender(s, index, reporterIndex) && m.admitsSender(s, reporterIndex, index)
 	isCurrent := p.epoch == reporter.epoch || p.epoch < reporter.epoch && m.omitted == clauseNewestDescriptor
-	if p.hasJoined && !p.isPromoted || !isAdmitted || !isCurrent || moveDescriptors[p.epoch].members&nodes != nodes {
+	if p.hasJoined && !p.isPromoted || !isAdmitted || !isCurrent || m.descriptors[p.epoch].members&nodes != nodes {
 		return
 	}
 	reporter.knowsClone = reporter.knowsClone || index == cloneIndex
@@ -92,7 +108,7 @@ func (m moveModel) receiveReport(s *moveState, index, reporterIndex int) {
 
 func (m moveModel) joinGroup(s *moveState, index int) {
 	p := &s.processes[index]
-	descriptor := moveDescriptors[p.epoch]
+	descriptor := m.descriptors[p.epoch]
 	missing := descriptor.members &^ p.reporters &^ m.getNodeBit(index)
 	missingVoterCount := bits.OnesCount8(missing & descriptor.voters)
 	mayOmitVoter := !m.isVoter(s, index) || m.omitted == clauseEveryReport
@@ -109,18 +125,18 @@ func (m moveModel) commitDescriptor(s *moveState) {
 			activeNodes |= m.getNodeBit(index)
 		}
 	}
-	isQuorum := 2*bits.OnesCount8(activeNodes) > bits.OnesCount8(moveDescriptors[s.epoch].voters)
-	if isQuorum && int(s.epoch)+1 < len(moveDescriptors) {
+	isQuorum := 2*bits.OnesCount8(activeNodes) > bits.OnesCount8(m.descriptors[s.epoch].voters)
+	if isQuorum && int(s.epoch)+1 < len(m.descriptors) {
 		s.epoch++
 	}
 }
 
 func (m moveModel) listSteps() []step[moveState] {
 	steps := []step[moveState]{{"the group starts", func(s *moveState) {
-		s.isStarted = true
-		for index := range 3 {
-			s.processes[index].hasJoined = true
+		for index := 0; index < moveNodeCount && !s.isStarted; index++ {
+			s.processes[index].hasJoined = m.isVoter(s, index)
 		}
+		s.isStarted = true
 	}}}
 	addStep := func(apply func(*moveState), format string, arguments ...any) {
 		steps = append(steps, step[moveState]{fmt.Sprintf(format, arguments...), func(s *moveState) {
@@ -147,7 +163,7 @@ func (m moveModel) listSteps() []step[moveState] {
 
 func (m moveModel) hasTwoQuorums(s moveState) bool {
 	epoch := s.processes[cloneIndex].epoch
-	if bits.OnesCount8(moveDescriptors[epoch].voters) != 3 {
+	if bits.OnesCount8(m.descriptors[epoch].voters) != 3 {
 		return false
 	}
 	activeCount, admitsOriginal := 0, false
@@ -161,9 +177,18 @@ func (m moveModel) hasTwoQuorums(s moveState) bool {
 	return activeCount == 4 && admitsOriginal
 }
 
+func listMoveModels(omitted clause) (models []moveModel) {
+	for _, descriptors := range moveHistories {
+		for clonedNode := range moveNodeCount {
+			models = append(models, moveModel{descriptors: descriptors, clonedNode: clonedNode, omitted: omitted})
+		}
+	}
+	return models
+}
+
 func TestCloneFormsNoSecondQuorumDuringMove(t *testing.T) {
-	for clonedNode := range moveNodeCount {
-		m := moveModel{clonedNode: clonedNode}
+	for _, m := range listMoveModels("") {
+		clonedNode := m.clonedNode
 		trace, stateCount := findShortestTrace(m.listSteps(), m.hasTwoQuorums)
 		if trace != nil {
 			t.Errorf("a clone of node %d forms a second quorum after %q", clonedNode, trace)
@@ -179,14 +204,13 @@ func TestCloneFormsNoSecondQuorumDuringMove(t *testing.T) {
 func TestEachIncarnationClauseIsNecessary(t *testing.T) {
 	for _, omitted := range []clause{
 		clauseStoreID, clauseIgnoreLowerID, clauseReportIDs, clauseEveryReport, clauseNewestDescriptor,
-		clauseDiscardReports, clauseConfirmPromotion,
+		clauseDiscardReports, clauseConfirmPromotion, clauseCountEpochs,
 	} {
-		var trace []string
-		for clonedNode := 0; clonedNode < moveNodeCount && trace == nil; clonedNode++ {
-			m := moveModel{clonedNode: clonedNode, omitted: omitted}
-			trace, _ = findShortestTrace(m.listSteps(), m.hasTwoQuorums)
+		isViolated := func(m moveModel) bool {
+			trace, _ := findShortestTrace(m.listSteps(), m.hasTwoQuorums)
+			return trace != nil
 		}
-		if trace == nil {
+		if !slices.ContainsFunc(listMoveModels(omitted), isViolated) {
 			t.Errorf("no second quorum forms without the clause %q", omitted)
 		}
 	}

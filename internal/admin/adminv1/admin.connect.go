@@ -80,9 +80,6 @@ const (
 	// AdminServiceInjectSiteFaultProcedure is the fully-qualified name of the AdminService's
 	// InjectSiteFault RPC.
 	AdminServiceInjectSiteFaultProcedure = "/fencetx.admin.v1.AdminService/InjectSiteFault"
-	// AdminServiceDeclareCurrentProcedure is the fully-qualified name of the AdminService's
-	// DeclareCurrent RPC.
-	AdminServiceDeclareCurrentProcedure = "/fencetx.admin.v1.AdminService/DeclareCurrent"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/fencetx.admin.v1.AdminService/Recover"
 	// AdminServiceRunRecoveryStepProcedure is the fully-qualified name of the AdminService's
@@ -136,9 +133,6 @@ type AdminServiceClient interface {
 	InjectResourceFault(context.Context, *connect.Request[InjectResourceFaultRequest]) (*connect.Response[InjectResourceFaultResponse], error)
 	// InjectSiteFault passes a fault to every node of a site. The called node must enable fault injection too.
 	InjectSiteFault(context.Context, *connect.Request[InjectSiteFaultRequest]) (*connect.Response[InjectSiteFaultResponse], error)
-	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
-	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
-	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
 	// Recover plans a forced recovery, and carries it out if the request allows the plan.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// RunRecoveryStep makes the called node report, freeze or apply a plan, for another node's Recover.
@@ -273,12 +267,6 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("InjectSiteFault")),
 			connect.WithClientOptions(opts...),
 		),
-		declareCurrent: connect.NewClient[DeclareCurrentRequest, DeclareCurrentResponse](
-			httpClient,
-			baseURL+AdminServiceDeclareCurrentProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
-			connect.WithClientOptions(opts...),
-		),
 		recover: connect.NewClient[RecoverRequest, RecoverResponse](
 			httpClient,
 			baseURL+AdminServiceRecoverProcedure,
@@ -332,7 +320,6 @@ type adminServiceClient struct {
 	injectDiskFault     *connect.Client[InjectDiskFaultRequest, InjectDiskFaultResponse]
 	injectResourceFault *connect.Client[InjectResourceFaultRequest, InjectResourceFaultResponse]
 	injectSiteFault     *connect.Client[InjectSiteFaultRequest, InjectSiteFaultResponse]
-	declareCurrent      *connect.Client[DeclareCurrentRequest, DeclareCurrentResponse]
 	recover             *connect.Client[RecoverRequest, RecoverResponse]
 	runRecoveryStep     *connect.Client[RunRecoveryStepRequest, RunRecoveryStepResponse]
 	getTopology         *connect.Client[GetTopologyRequest, GetTopologyResponse]
@@ -425,11 +412,6 @@ func (c *adminServiceClient) InjectSiteFault(ctx context.Context, req *connect.R
 	return c.injectSiteFault.CallUnary(ctx, req)
 }
 
-// DeclareCurrent calls fencetx.admin.v1.AdminService.DeclareCurrent.
-func (c *adminServiceClient) DeclareCurrent(ctx context.Context, req *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error) {
-	return c.declareCurrent.CallUnary(ctx, req)
-}
-
 // Recover calls fencetx.admin.v1.AdminService.Recover.
 func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error) {
 	return c.recover.CallUnary(ctx, req)
@@ -492,9 +474,6 @@ type AdminServiceHandler interface {
 	InjectResourceFault(context.Context, *connect.Request[InjectResourceFaultRequest]) (*connect.Response[InjectResourceFaultResponse], error)
 	// InjectSiteFault passes a fault to every node of a site. The called node must enable fault injection too.
 	InjectSiteFault(context.Context, *connect.Request[InjectSiteFaultRequest]) (*connect.Response[InjectSiteFaultResponse], error)
-	// DeclareCurrent asserts that the called node's disk is neither wiped nor an older copy, so that a
-	// recovering replica stops waiting for unreachable members. A false assertion can lose commits.
-	DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error)
 	// Recover plans a forced recovery, and carries it out if the request allows the plan.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// RunRecoveryStep makes the called node report, freeze or apply a plan, for another node's Recover.
@@ -625,12 +604,6 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("InjectSiteFault")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceDeclareCurrentHandler := connect.NewUnaryHandler(
-		AdminServiceDeclareCurrentProcedure,
-		svc.DeclareCurrent,
-		connect.WithSchema(adminServiceMethods.ByName("DeclareCurrent")),
-		connect.WithHandlerOptions(opts...),
-	)
 	adminServiceRecoverHandler := connect.NewUnaryHandler(
 		AdminServiceRecoverProcedure,
 		svc.Recover,
@@ -698,8 +671,6 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInjectResourceFaultHandler.ServeHTTP(w, r)
 		case AdminServiceInjectSiteFaultProcedure:
 			adminServiceInjectSiteFaultHandler.ServeHTTP(w, r)
-		case AdminServiceDeclareCurrentProcedure:
-			adminServiceDeclareCurrentHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
 		case AdminServiceRunRecoveryStepProcedure:
@@ -785,10 +756,6 @@ func (UnimplementedAdminServiceHandler) InjectResourceFault(context.Context, *co
 
 func (UnimplementedAdminServiceHandler) InjectSiteFault(context.Context, *connect.Request[InjectSiteFaultRequest]) (*connect.Response[InjectSiteFaultResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.InjectSiteFault is not implemented"))
-}
-
-func (UnimplementedAdminServiceHandler) DeclareCurrent(context.Context, *connect.Request[DeclareCurrentRequest]) (*connect.Response[DeclareCurrentResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.AdminService.DeclareCurrent is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error) {

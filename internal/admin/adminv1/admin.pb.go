@@ -2212,95 +2212,6 @@ func (*InjectSiteFaultResponse) Descriptor() ([]byte, []int) {
 	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
-type DeclareCurrentRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A group name, such as "site-01/shard-1". Empty selects every recovering replica of the node.
-	Group         string `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeclareCurrentRequest) Reset() {
-	*x = DeclareCurrentRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeclareCurrentRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeclareCurrentRequest) ProtoMessage() {}
-
-func (x *DeclareCurrentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeclareCurrentRequest.ProtoReflect.Descriptor instead.
-func (*DeclareCurrentRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *DeclareCurrentRequest) GetGroup() string {
-	if x != nil {
-		return x.Group
-	}
-	return ""
-}
-
-type DeclareCurrentResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeclareCurrentResponse) Reset() {
-	*x = DeclareCurrentResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeclareCurrentResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeclareCurrentResponse) ProtoMessage() {}
-
-func (x *DeclareCurrentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeclareCurrentResponse.ProtoReflect.Descriptor instead.
-func (*DeclareCurrentResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *DeclareCurrentResponse) GetGroups() []string {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
 // TopologyChange is the difference between two successive versions of the topology.
 type TopologyChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2324,7 +2235,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2247,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2260,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TopologyChange) GetKind() string {
@@ -2441,7 +2352,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2364,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2377,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2519,7 +2430,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2442,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2455,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type GetTopologyResponse struct {
@@ -2560,7 +2471,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2483,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2496,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -2624,7 +2535,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2547,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2560,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -2689,7 +2600,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2612,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2625,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -2761,7 +2672,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2684,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2697,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -2804,7 +2715,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2727,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2740,7 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
@@ -3043,11 +2954,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\v2(.fencetx.admin.v1.InjectLinkFaultRequestH\x00R\x04link\x12>\n" +
 	"\x04disk\x18\x04 \x01(\v2(.fencetx.admin.v1.InjectDiskFaultRequestH\x00R\x04diskB\a\n" +
 	"\x05fault\"\x19\n" +
-	"\x17InjectSiteFaultResponse\"-\n" +
-	"\x15DeclareCurrentRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +
-	"\x16DeclareCurrentResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\tR\x06groups\"\xb7\x02\n" +
+	"\x17InjectSiteFaultResponse\"\xb7\x02\n" +
 	"\x0eTopologyChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -3088,7 +2995,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\trequested\x18\x05 \x03(\v2 .fencetx.admin.v1.TopologyChangeR\trequested\"3\n" +
 	"\x16YieldLeadershipRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\x19\n" +
-	"\x17YieldLeadershipResponse2\xbe\x12\n" +
+	"\x17YieldLeadershipResponse2\xd9\x11\n" +
 	"\fAdminService\x12e\n" +
 	"\rGetNodeStatus\x12&.fencetx.admin.v1.GetNodeStatusRequest\x1a'.fencetx.admin.v1.GetNodeStatusResponse\"\x03\x90\x02\x01\x12n\n" +
 	"\x10GetClusterStatus\x12).fencetx.admin.v1.GetClusterStatusRequest\x1a*.fencetx.admin.v1.GetClusterStatusResponse\"\x03\x90\x02\x01\x12e\n" +
@@ -3106,8 +3013,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fInjectLinkFault\x12(.fencetx.admin.v1.InjectLinkFaultRequest\x1a).fencetx.admin.v1.InjectLinkFaultResponse\x12f\n" +
 	"\x0fInjectDiskFault\x12(.fencetx.admin.v1.InjectDiskFaultRequest\x1a).fencetx.admin.v1.InjectDiskFaultResponse\x12r\n" +
 	"\x13InjectResourceFault\x12,.fencetx.admin.v1.InjectResourceFaultRequest\x1a-.fencetx.admin.v1.InjectResourceFaultResponse\x12f\n" +
-	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12c\n" +
-	"\x0eDeclareCurrent\x12'.fencetx.admin.v1.DeclareCurrentRequest\x1a(.fencetx.admin.v1.DeclareCurrentResponse\x12N\n" +
+	"\x0fInjectSiteFault\x12(.fencetx.admin.v1.InjectSiteFaultRequest\x1a).fencetx.admin.v1.InjectSiteFaultResponse\x12N\n" +
 	"\aRecover\x12 .fencetx.admin.v1.RecoverRequest\x1a!.fencetx.admin.v1.RecoverResponse\x12f\n" +
 	"\x0fRunRecoveryStep\x12(.fencetx.admin.v1.RunRecoveryStepRequest\x1a).fencetx.admin.v1.RunRecoveryStepResponse\x12_\n" +
 	"\vGetTopology\x12$.fencetx.admin.v1.GetTopologyRequest\x1a%.fencetx.admin.v1.GetTopologyResponse\"\x03\x90\x02\x01\x12c\n" +
@@ -3126,7 +3032,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3152,142 +3058,138 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*InjectDiskFaultResponse)(nil),     // 21: fencetx.admin.v1.InjectDiskFaultResponse
 	(*InjectSiteFaultRequest)(nil),      // 22: fencetx.admin.v1.InjectSiteFaultRequest
 	(*InjectSiteFaultResponse)(nil),     // 23: fencetx.admin.v1.InjectSiteFaultResponse
-	(*DeclareCurrentRequest)(nil),       // 24: fencetx.admin.v1.DeclareCurrentRequest
-	(*DeclareCurrentResponse)(nil),      // 25: fencetx.admin.v1.DeclareCurrentResponse
-	(*TopologyChange)(nil),              // 26: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 27: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 28: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 29: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 30: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 31: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 32: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 33: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                      // 34: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 35: google.protobuf.Duration
-	(*Histogram)(nil),                   // 36: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 37: fencetx.admin.v1.HotRecord
-	(*DirectoryStatus)(nil),             // 38: fencetx.admin.v1.DirectoryStatus
-	(*timestamppb.Timestamp)(nil),       // 39: google.protobuf.Timestamp
-	(*LossEvidence)(nil),                // 40: fencetx.admin.v1.LossEvidence
-	(*BootstrapRequest)(nil),            // 41: fencetx.admin.v1.BootstrapRequest
-	(*GetBootstrapReportRequest)(nil),   // 42: fencetx.admin.v1.GetBootstrapReportRequest
-	(*ApplyBootstrapPlanRequest)(nil),   // 43: fencetx.admin.v1.ApplyBootstrapPlanRequest
-	(*GetOverviewRequest)(nil),          // 44: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 45: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 46: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 47: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 48: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 49: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 50: fencetx.admin.v1.InjectResourceFaultRequest
-	(*RecoverRequest)(nil),              // 51: fencetx.admin.v1.RecoverRequest
-	(*RunRecoveryStepRequest)(nil),      // 52: fencetx.admin.v1.RunRecoveryStepRequest
-	(*BootstrapResponse)(nil),           // 53: fencetx.admin.v1.BootstrapResponse
-	(*GetBootstrapReportResponse)(nil),  // 54: fencetx.admin.v1.GetBootstrapReportResponse
-	(*ApplyBootstrapPlanResponse)(nil),  // 55: fencetx.admin.v1.ApplyBootstrapPlanResponse
-	(*GetOverviewResponse)(nil),         // 56: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 57: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 58: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 59: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 60: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 61: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 62: fencetx.admin.v1.InjectResourceFaultResponse
-	(*RecoverResponse)(nil),             // 63: fencetx.admin.v1.RecoverResponse
-	(*RunRecoveryStepResponse)(nil),     // 64: fencetx.admin.v1.RunRecoveryStepResponse
+	(*TopologyChange)(nil),              // 24: fencetx.admin.v1.TopologyChange
+	(*GroupPlacement)(nil),              // 25: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 26: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 27: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 28: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 29: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 30: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 31: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 32: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 33: google.protobuf.Duration
+	(*Histogram)(nil),                   // 34: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 35: fencetx.admin.v1.HotRecord
+	(*DirectoryStatus)(nil),             // 36: fencetx.admin.v1.DirectoryStatus
+	(*timestamppb.Timestamp)(nil),       // 37: google.protobuf.Timestamp
+	(*LossEvidence)(nil),                // 38: fencetx.admin.v1.LossEvidence
+	(*BootstrapRequest)(nil),            // 39: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 40: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 41: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 42: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 43: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 44: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 45: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 46: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 47: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 48: fencetx.admin.v1.InjectResourceFaultRequest
+	(*RecoverRequest)(nil),              // 49: fencetx.admin.v1.RecoverRequest
+	(*RunRecoveryStepRequest)(nil),      // 50: fencetx.admin.v1.RunRecoveryStepRequest
+	(*BootstrapResponse)(nil),           // 51: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 52: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 53: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 54: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 55: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 56: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 57: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 58: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 59: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 60: fencetx.admin.v1.InjectResourceFaultResponse
+	(*RecoverResponse)(nil),             // 61: fencetx.admin.v1.RecoverResponse
+	(*RunRecoveryStepResponse)(nil),     // 62: fencetx.admin.v1.RunRecoveryStepResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	34, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	32, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	35, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	35, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	33, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	33, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	35, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	33, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
 	13, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
 	13, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
 	14, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	27, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	35, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	25, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	33, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
 	13, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
 	14, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
 	15, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	36, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	37, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	34, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	35, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
 	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	38, // 24: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
-	35, // 25: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	39, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	39, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	40, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	40, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	35, // 30: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	35, // 31: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	35, // 32: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	35, // 33: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	35, // 34: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	35, // 35: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	35, // 36: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	36, // 24: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
+	33, // 25: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	37, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	37, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	38, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	38, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	33, // 30: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	33, // 31: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	33, // 32: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	33, // 33: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	33, // 34: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	33, // 35: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	33, // 36: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
 	16, // 37: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
 	18, // 38: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
 	20, // 39: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	26, // 40: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	27, // 41: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	26, // 42: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	26, // 43: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	26, // 44: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 40: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	25, // 41: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	24, // 42: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 43: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 44: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
 	0,  // 45: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
 	2,  // 46: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
 	4,  // 47: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	41, // 48: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
-	42, // 49: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
-	43, // 50: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
-	44, // 51: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	45, // 52: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	46, // 53: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	47, // 54: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	48, // 55: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	49, // 56: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	39, // 48: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	40, // 49: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	41, // 50: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	42, // 51: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	43, // 52: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	44, // 53: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	45, // 54: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	46, // 55: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	47, // 56: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
 	16, // 57: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
 	18, // 58: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
 	20, // 59: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	50, // 60: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	48, // 60: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
 	22, // 61: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	24, // 62: fencetx.admin.v1.AdminService.DeclareCurrent:input_type -> fencetx.admin.v1.DeclareCurrentRequest
-	51, // 63: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
-	52, // 64: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
-	28, // 65: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	30, // 66: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	32, // 67: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 68: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 69: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 70: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	53, // 71: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
-	54, // 72: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
-	55, // 73: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
-	56, // 74: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	57, // 75: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	58, // 76: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	59, // 77: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	60, // 78: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	61, // 79: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	17, // 80: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	19, // 81: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	21, // 82: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	62, // 83: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	23, // 84: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	25, // 85: fencetx.admin.v1.AdminService.DeclareCurrent:output_type -> fencetx.admin.v1.DeclareCurrentResponse
-	63, // 86: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
-	64, // 87: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
-	29, // 88: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	31, // 89: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	33, // 90: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	68, // [68:91] is the sub-list for method output_type
-	45, // [45:68] is the sub-list for method input_type
+	49, // 62: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
+	50, // 63: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
+	26, // 64: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	28, // 65: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	30, // 66: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 67: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 68: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 69: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	51, // 70: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	52, // 71: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	53, // 72: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	54, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	55, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	56, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	57, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	58, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	59, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	17, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	19, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	21, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	60, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	23, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	61, // 84: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
+	62, // 85: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
+	27, // 86: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	29, // 87: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	31, // 88: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	67, // [67:89] is the sub-list for method output_type
+	45, // [45:67] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name
@@ -3315,7 +3217,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -137,8 +137,3 @@ func (g *Guard) listAwaitedWitnesses() []ident.NodeID {
 	}
 	return slices.Clone(g.unanswered)
 }
-
-// DeclareCurrent is an operator's statement that the replica of a hosted group has lost nothing.
-func (t *Tracker) DeclareCurrent(group ident.GroupID) {
-	t.findGuard(group).continuity = continuity{isEstablished: true}
-}
