@@ -10,7 +10,6 @@ package engine
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -19,24 +18,20 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
-	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
-	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/engine/relay"
-	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -150,88 +145,6 @@ type Engine struct {
 	exit        exitState
 }
 
-func restoreEngine(config Config, state generation.State) (*Engine, error) {
-	durable, newest, err := loadTopology(config.Store, config.Topology)
-	if err != nil {
-		return nil, fmt.Errorf("load the stored topology: %w", err)
-	}
-	plan, err := recovery.ReadPlan(state)
-	if err != nil {
-		return nil, err
-	}
-	settings := config.Settings
-	e := &Engine{self: config.Self, topology: config.Topology, settings: settings, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		random: rand.NewChaCha8(config.Seed), rounds: proposalRounds{number: 1}, wakeDriver: config.Wake,
-		store: config.Store, onCommit: config.OnCommit, onTopology: config.OnTopology, denylistTimes: map[ident.NodeID]time.Duration{}}
-	e.incarnation, e.clock = e.newIncarnation(), clock.New(config.Clock, settings.GetPolicy().UsesWallClock)
-	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
-	e.followerEnv = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: settings, Policy: settings.GetPolicy(),
-		Clock: e.clock, Revocations: e.revocations, Logger: e.logger, Fail: e.reportFailure, Indexes: index.NewSet(config.Indexes, e.logger),
-	}
-	e.router = relay.NewRouter(relay.Config{Self: config.Self, Topology: config.Topology, BundleInterval: settings.FrameInterval,
-		GetElapsed: e.clock.GetElapsed, Counters: &e.counters, Transmit: config.Send, GetQueuedBytes: config.GetQueuedBytes, Deliver: e.deliverFrame,
-		IsDenylisted: e.isDenylisted, AllowsDetours: !settings.IsPlacementFixed})
-	e.instance.Own, e.lifecycle = state.Instance, config.Lifecycle
-	e.phase, e.generation = state.Phase, state.Generation
-	e.announcer = generation.Announcer{Lifecycle: config.Lifecycle, Transmit: config.Send}
-	e.progress = progress.NewTracker(progress.Config{Self: config.Self, Topology: config.Topology, MaxWitnessCount: maxEagerPeers, ElectionTimeout: settings.ElectionTimeout,
-		Clock: e.clock, Random: rand.New(e.random), Logger: e.logger, KnowsAllPeers: config.KnowsAllPeers,
-		GenerationNonce: state.Generation.Nonce, LostNodes: plan.Lost})
-	e.health = health.NewMonitor(health.Config{Self: config.Self, Clock: e.clock, Logger: e.logger, IterationInterval: maxAdvanceInterval,
-		IsDirect: e.router.IsDirect, HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1})
-	e.health.SetTopology(config.Topology)
-	e.getBusyTime = config.GetBusyTime
-	e.links = link.NewSet(link.Config{Self: config.Self, Incarnation: e.incarnation, NodeCount: len(config.Topology.Nodes),
-		Changes: config.Topology.Changes, HasNoRaftPeer: !hasRaftPeer(config.Topology, config.Self),
-		GetFrameInterval: e.getFrameInterval, CommitInterval: settings.ProposalInterval, BulkBytes: settings.BulkMessageBytes,
-		GetBaseRoundTrip: e.health.GetBaseRoundTrip,
-		Instance:         state.Instance, Generation: state.Generation, OnGeneration: e.observeGeneration,
-		OnInstance: e.handleInstance, Section: (*frameSections)(e),
-		Clock: e.clock, Revocations: e.revocations, Counters: &e.counters, Listener: (*linkListener)(e), Transmit: e.router.Send,
-		GetQueuedBytes: e.router.GetQueuedBytes})
-	e.addExecutors(&config)
-
-	e.overlayPeers = config.Topology.ListOverlayPeers(config.Self)
-	e.setTopology(newest)
-	var groups []consensus.GroupConfig
-	for _, group := range durable.Groups {
-		groups = append(groups, consensus.GroupConfig{ID: group.ID, Descriptor: group.Initial})
-	}
-	if e.IsStandby() {
-		groups, durable = nil, newest
-	}
-	e.host, err = consensus.NewHost(consensus.Config{Self: config.Self, Groups: groups, SetAside: config.SetAside,
-		Log: config.Log, Store: config.Store, Send: e.sendRaft,
-		DataSender: (*raftDataSender)(e), OpenMachine: e.openMachine, CloseMachine: e.closeMachine, IsSlow: e.isNodeSlow, Plan: plan.GetNodeGroups(config.Self),
-		IsMachineLeading: e.isMachineLeading, IsUnloggedMove: e.isUnloggedMove, ChecksDemotions: true,
-		HeartbeatInterval: settings.HeartbeatInterval, ElectionTimeout: settings.ElectionTimeout, HedgesAppends: settings.HedgesAppends, LazySyncInterval: settings.ProposalInterval * 5 / 4,
-		CheckpointInterval: settings.CheckpointInterval, CheckpointBytes: settings.CheckpointBytes,
-		DigestInterval: 3 * settings.CheckpointInterval, ListNodeWrites: e.listNodeWrites,
-		RetainedBytes: settings.CheckpointBytes / 2, SnapshotChunkBytes: settings.CheckpointBytes / 128,
-		Random: rand.New(rand.NewPCG(e.random.Uint64(), e.random.Uint64())), Logger: e.logger})
-	if err != nil {
-		return nil, err
-	}
-	if err := e.progress.Attach(e.host, e.links); err != nil {
-		return nil, fmt.Errorf("load the evidence of the groups' progress: %w", err)
-	}
-	if durable.GetVersion() < newest.GetVersion() {
-		e.storeTopology()
-	}
-	e.setGossipPeers()
-	e.mergeDirectory()
-	clear(e.denylistTimes)
-	e.scheduleDenylisting(0)
-	e.publishInstance()
-	// The clock must be above the readings in the log before the first frame.
-	e.lockExecutors()
-	e.unlockExecutors()
-	if e.err != nil {
-		return nil, e.err
-	}
-	return e, nil
-}
-
 // GetExecutors returns the executors, which the driver must run.
 func (e *Engine) GetExecutors() []*Executor {
 	return e.executors
@@ -250,26 +163,6 @@ func (e *Engine) unlockExecutors() {
 	for _, p := range e.ports {
 		p.executor.mutex.Unlock()
 	}
-}
-
-// getFrameInterval batches longer for a near peer, because a fan-out waits for the farthest one anyway.
-func (e *Engine) getFrameInterval(peer ident.NodeID) time.Duration {
-	if !e.router.IsDirect(peer) {
-		// The frame waits for its bundle.
-		return 0
-	}
-	cluster, interval := e.topology, e.settings.FrameInterval
-	site, farthest := cluster.GetNode(e.self).Site, time.Duration(0)
-	for other := range cluster.Sites {
-		farthest = max(farthest, cluster.GetRoundTrip(site, other))
-	}
-	slack := (farthest - cluster.GetRoundTrip(site, cluster.GetNode(peer).Site)) / 2
-	// Frames leave at commits, so a part of an interval would often become a whole one.
-	return interval + min(slack.Truncate(interval), 2*interval)
-}
-
-func (e *Engine) newIncarnation() link.Incarnation {
-	return link.Incarnation(e.random.Uint64() | 1)
 }
 
 // Distribute runs Raft's timers, and passes the frames, the committed entries and the requests so far to the executors.
@@ -331,79 +224,6 @@ func (e *Engine) Flush() (next time.Duration, err error) {
 }
 
 func (e *Engine) reportFailure(err error) { e.err = cmp.Or(e.err, err) }
-
-func (e *Engine) advanceHost(elapsed time.Duration) {
-	e.reportFailure(e.host.Advance(elapsed))
-	if !e.clock.IsConfirmed() && e.hasClockCaughtUp() {
-		// The executors may not have applied the commits yet.
-		e.lockExecutors()
-		e.clock.Confirm()
-		e.unlockExecutors()
-	}
-}
-
-// hasClockCaughtUp reports that the clock has merged every Raft peer, and that the log has every commit of the node's
-// coordinators. It does not wait for the shards' data, whose copy may take minutes.
-func (e *Engine) hasClockCaughtUp() bool {
-	isRecovering := func(m *machine) bool { return m.shard == nil && e.host.IsRecoveringVoter(m.group) }
-	isSoleVoter := len(e.machines) > 0 && !hasRaftPeer(e.topology, e.self)
-	return (e.links.HasHeardPeer() || isSoleVoter) && e.host.HasJoinedAll() && !slices.ContainsFunc(e.machines, isRecovering)
-}
-
-// rewindClock requires that the node leads no group.
-func (e *Engine) rewindClock() {
-	executors := e.lockExecutors()
-	defer e.unlockExecutors()
-	// The executors' last entries may have raised the clock's floor.
-	if !e.clock.CanRewind() {
-		return
-	}
-	e.logger.Warn("the fence clock is far ahead of its peers and is rewound", "now", int64(e.clock.GetNow()))
-	e.incarnation = e.newIncarnation()
-	e.links.Restart(e.incarnation)
-	e.clock.Rewind()
-	e.rounds.nextRoundAt = 0
-	for _, executor := range executors {
-		executor.resetActivities(txerror.New(txerror.Unavailable, "the node's clock was far ahead of its peers"))
-		executor.env.Links.Restart(e.incarnation)
-		executor.nextRoundAt = 0
-		*executor.clock = clock.Clock{}
-		executor.clock.MergeState(e.clock.GetState())
-	}
-}
-
-func (e *Engine) runMaintenance() {
-	if !e.instance.Own.IsValid() {
-		e.resolveInstance()
-	}
-	e.denylistDueNodes()
-	e.resignFailedLeaders()
-	e.progress.RunTimers()
-	e.revocations.RemoveExpired()
-	e.clock.Evaluate()
-	if e.clock.CanRewind() && !slices.ContainsFunc(e.machines, func(m *machine) bool { return m.isLeading }) {
-		e.rewindClock()
-	}
-	if len(e.topology.Nodes) <= maxEagerPeers {
-		for _, node := range e.topology.Nodes {
-			if !node.IsRemoved {
-				e.links.Connect(node.ID)
-			}
-		}
-	}
-	// With several nodes a site, heartbeats alone divide an idle cluster into parts that share no clock and no topology.
-	if len(e.topology.Nodes) > len(e.topology.Sites) && e.overlayTicker.Fire(e.clock.GetElapsed(), overlayInterval) {
-		for _, peer := range e.overlayPeers {
-			e.links.SendHello(peer)
-		}
-	}
-	e.readCommittedTopology()
-	e.links.RepeatChanges()
-	if e.directoryRevision != e.host.GetDirectoryRevision() {
-		e.mergeDirectory()
-	}
-	e.reconcileGroups()
-}
 
 // Drain hands over every leadership, and takes none again.
 func (e *Engine) Drain() {

@@ -76,3 +76,9 @@ func (e *Engine) joinGeneration(cluster instance.ID) error {
 	}
 	return err
 }
+
+func (e *Engine) initGeneration(config *Config, state generation.State) {
+	e.instance.Own, e.lifecycle = state.Instance, config.Lifecycle
+	e.phase, e.generation = state.Phase, state.Generation
+	e.announcer = generation.Announcer{Lifecycle: config.Lifecycle, Transmit: config.Send}
+}

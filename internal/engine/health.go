@@ -87,3 +87,16 @@ func (e *Engine) isNodeSlow(node ident.NodeID) bool {
 
 // IsSlow reports that clients should prefer another node. It takes no mutex.
 func (e *Engine) IsSlow() bool { return e.isSlow.Load() }
+
+func (e *Engine) initHealth(config *Config) {
+	e.health = health.NewMonitor(health.Config{
+		Self:               config.Self,
+		Clock:              e.clock,
+		Logger:             e.logger,
+		IterationInterval:  maxAdvanceInterval,
+		IsDirect:           e.router.IsDirect,
+		HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1,
+	})
+	e.health.SetTopology(config.Topology)
+	e.getBusyTime = config.GetBusyTime
+}

@@ -224,3 +224,12 @@ func (e *Engine) YieldLeadership(group ident.GroupID) {
 	defer e.mutex.Unlock()
 	e.host.YieldLeadership(group)
 }
+
+// maintainTopology adopts committed changes and learned descriptors, and repeats the changes to the peers.
+func (e *Engine) maintainTopology() {
+	e.readCommittedTopology()
+	e.links.RepeatChanges()
+	if e.directoryRevision != e.host.GetDirectoryRevision() {
+		e.mergeDirectory()
+	}
+}

@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/relay"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+func (e *Engine) initRouter(config *Config) {
+	e.router = relay.NewRouter(relay.Config{
+		Self:           config.Self,
+		Topology:       config.Topology,
+		BundleInterval: e.settings.FrameInterval,
+		GetElapsed:     e.clock.GetElapsed,
+		Counters:       &e.counters,
+		Transmit:       config.Send,
+		GetQueuedBytes: config.GetQueuedBytes,
+		Deliver:        e.deliverFrame,
+		IsDenylisted:   e.isDenylisted,
+		AllowsDetours:  !e.settings.IsPlacementFixed,
+	})
+}
+
+func (e *Engine) initLinks(config *Config, state generation.State) {
+	e.links = link.NewSet(link.Config{
+		Self:             config.Self,
+		Incarnation:      e.incarnation,
+		NodeCount:        len(config.Topology.Nodes),
+		Changes:          config.Topology.Changes,
+		HasNoRaftPeer:    !hasRaftPeer(config.Topology, config.Self),
+		GetFrameInterval: e.getFrameInterval,
+		CommitInterval:   e.settings.ProposalInterval,
+		BulkBytes:        e.settings.BulkMessageBytes,
+		GetBaseRoundTrip: e.health.GetBaseRoundTrip,
+		Instance:         state.Instance,
+		Generation:       state.Generation,
+		OnGeneration:     e.observeGeneration,
+		OnInstance:       e.handleInstance,
+		Section:          (*frameSections)(e),
+		Clock:            e.clock,
+		Revocations:      e.revocations,
+		Counters:         &e.counters,
+		Listener:         (*linkListener)(e),
+		Transmit:         e.router.Send,
+		GetQueuedBytes:   e.router.GetQueuedBytes,
+	})
+}
+
+// maintainLinks opens the links that the node keeps without traffic, and sends the periodic frames of the overlay.
+func (e *Engine) maintainLinks() {
+	if len(e.topology.Nodes) <= maxEagerPeers {
+		for _, node := range e.topology.Nodes {
+			if !node.IsRemoved {
+				e.links.Connect(node.ID)
+			}
+		}
+	}
+	// With several nodes a site, heartbeats alone divide an idle cluster into parts that share no clock and no topology.
+	if len(e.topology.Nodes) > len(e.topology.Sites) && e.overlayTicker.Fire(e.clock.GetElapsed(), overlayInterval) {
+		for _, peer := range e.overlayPeers {
+			e.links.SendHello(peer)
+		}
+	}
+}
+
+// getFrameInterval batches longer for a near peer, because a fan-out waits for the farthest one anyway.
+func (e *Engine) getFrameInterval(peer ident.NodeID) time.Duration {
+	if !e.router.IsDirect(peer) {
+		// The frame waits for its bundle.
+		return 0
+	}
+	cluster, interval := e.topology, e.settings.FrameInterval
+	site, farthest := cluster.GetNode(e.self).Site, time.Duration(0)
+	for other := range cluster.Sites {
+		farthest = max(farthest, cluster.GetRoundTrip(site, other))
+	}
+	slack := (farthest - cluster.GetRoundTrip(site, cluster.GetNode(peer).Site)) / 2
+	// Frames leave at commits, so a part of an interval would often become a whole one.
+	return interval + min(slack.Truncate(interval), 2*interval)
+}
+
+func (e *Engine) newIncarnation() link.Incarnation {
+	return link.Incarnation(e.random.Uint64() | 1)
+}

@@ -1,0 +1,24 @@
+package engine
+
+import (
+	"math/rand/v2"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/engine/progress"
+)
+
+func (e *Engine) initProgress(config *Config, state generation.State, plan *recovery.Plan) {
+	e.progress = progress.NewTracker(progress.Config{
+		Self:            config.Self,
+		Topology:        config.Topology,
+		MaxWitnessCount: maxEagerPeers,
+		ElectionTimeout: e.settings.ElectionTimeout,
+		Clock:           e.clock,
+		Random:          rand.New(e.random),
+		Logger:          e.logger,
+		KnowsAllPeers:   config.KnowsAllPeers,
+		GenerationNonce: state.Generation.Nonce,
+		LostNodes:       plan.Lost,
+	})
+}
