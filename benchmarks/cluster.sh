@@ -137,6 +137,7 @@ run_scenario() {
 		generator_id=$!
 	fi
 	if ((host_index == ${#servers[@]})); then
+		"$bundle/fencetx" bootstrap --url "$url" "${credentials[@]}" >/dev/null
 		until "$bundle/fencetx" status --check --url "$url" "${credentials[@]}" >"$output.status.txt" 2>&1 || ((SECONDS > 60)); do sleep 0.5; done
 		"$bundle/fencetx" bench --url "$url" "${credentials[@]}" --report "$output.json" "${bench_flags[@]}" 2>"$output.log" |
 			tee "$output.txt" || exit_code=$?

@@ -70,6 +70,8 @@ type Cluster struct {
 	layout      *devcluster.Layout
 	// nodes holds nil for a stopped node.
 	nodes []*node.Node
+	// mayBeEmpty reports that a node has had an empty data directory since all nodes last ran.
+	mayBeEmpty bool
 }
 
 // Start starts a cluster whose nodes host application, and waits until transactions can commit.
@@ -95,14 +97,13 @@ func Start(t TB, application fencetx.Application, options Options) *Cluster {
 		LogLevel:      options.LogLevel,
 		Tuning:        tuning,
 	})
-	c := &Cluster{t: t, application: application, layout: layout}
+	c := &Cluster{t: t, application: application, layout: layout, mayBeEmpty: true}
 	c.checkError(err)
 	c.nodes = make([]*node.Node, len(layout.Nodes))
 	t.Cleanup(c.stopCluster)
 	for index := range c.nodes {
 		c.RestartNode(index)
 	}
-	c.runOperation(layout.Bootstrap)
 	c.WaitReady()
 	return c
 }
@@ -205,11 +206,12 @@ func (c *Cluster) DrainNode(index int) {
 	c.nodes[index] = nil
 }
 
-// WipeNode stops a node and deletes its data.
+// WipeNode stops a node and deletes its data. If no node has data left, a new cluster is created once all run again.
 func (c *Cluster) WipeNode(index int) {
 	c.t.Helper()
 	c.StopNode(index)
 	c.checkError(os.RemoveAll(c.layout.Nodes[index].DataDirectory))
+	c.mayBeEmpty = true
 }
 
 // RestartNode stops a node if it is running, and starts it without its injected faults. It does not
@@ -220,6 +222,10 @@ func (c *Cluster) RestartNode(index int) {
 	started, err := node.Start(context.Background(), c.layout.Nodes[index].ConfigPath, c.application)
 	c.checkError(err)
 	c.nodes[index] = started
+	if c.mayBeEmpty && len(c.getRunningIndexes()) == len(c.nodes) {
+		c.runOperation(c.layout.BootstrapIfEmpty)
+		c.mayBeEmpty = false
+	}
 }
 
 func (c *Cluster) getRunningIndexes() (indexes []int) {

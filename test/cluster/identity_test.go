@@ -56,10 +56,7 @@ func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	c, earlierDirectory := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints}), t.TempDir()
 	c.killNodes(0, 1, 2)
 	checkNoError(t, os.CopyFS(earlierDirectory, os.DirFS(c.Nodes[1].DataDirectory)))
-	for index := range c.Nodes {
-		checkNoError(t, c.Wipe(index))
-	}
-	c.restartNodes(0, 1, 2)
+	c.recreateCluster()
 	loadInventory(t, c.Nodes[0].URL, c.GetSites())
 	c.bookSites(0, "earlier")
 	c.waitForEqualLogs()

@@ -46,6 +46,18 @@ func (c *testCluster) wipeNodes(indexes ...int) {
 	c.restartNodes(indexes...)
 }
 
+// recreateCluster empties every node, and runs `bootstrap`.
+func (c *testCluster) recreateCluster() {
+	for index := range c.Nodes {
+		checkNoError(c.t, c.Wipe(index))
+	}
+	for index := range c.Nodes {
+		checkNoError(c.t, c.Restart(index))
+	}
+	runCommand(c.t, 0, "bootstrap", "--url", c.Nodes[0].URL)
+	c.restartNodes()
+}
+
 func (c *testCluster) waitUntilHealthy(index int) {
 	c.t.Helper()
 	c.waitForStatusText(index, ": healthy")
@@ -159,7 +171,7 @@ func TestDirectoryFromBeforeARestoreIsRefused(t *testing.T) {
 	c.killNodes(2)
 	rollBack := c.copyDirectory(2)
 	c.restartNodes(2)
-	c.wipeNodes(0, 1, 2)
+	c.recreateCluster()
 	c.interruptRestore(path)
 	c.killNodes(0, 1, 2)
 	c.restartNodes(0, 1, 2)

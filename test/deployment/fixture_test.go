@@ -115,10 +115,7 @@ func newDeployment(t *testing.T, settings string, extraNodeCount int) *deploymen
 func startDeployment(t *testing.T, settings string, extraNodeCount int) *deployment {
 	t.Helper()
 	d := newDeployment(t, settings, extraNodeCount)
-	for index := range d.nodes {
-		d.startNode(index, "1")
-	}
-	d.runAsOperator(0, "bootstrap")
+	d.createCluster()
 	d.waitUntilSettled()
 	var items []freight.Item
 	for _, site := range sites {
@@ -129,6 +126,15 @@ func startDeployment(t *testing.T, settings string, extraNodeCount int) *deploym
 	_, err := freight.NewClient(client).AdjustInventory(newWaitContext(t), "stock", items)
 	checkNoError(t, errors.Join(err, client.Close()))
 	return d
+}
+
+// createCluster starts every node with release 1, and runs `bootstrap`.
+func (d *deployment) createCluster() {
+	d.t.Helper()
+	for index := range d.nodes {
+		d.startNode(index, "1")
+	}
+	d.runAsOperator(0, "bootstrap")
 }
 
 func (n *node) getConfigPath() string { return filepath.Join(n.directory, "node.toml") }

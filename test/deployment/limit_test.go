@@ -70,9 +70,7 @@ func TestStreamsPastTheLimitAreRefused(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t, "[tuning]\nmax-client-streams = 1", 0)
 	// A client keeps no stream to a node that has not joined a cluster.
-	for index := range d.nodes {
-		d.startNode(index, "1")
-	}
+	d.createCluster()
 	d.waitForStatus(0, "/readyz", http.StatusOK)
 	first := d.dialNode(0, "application")
 	dial := func() error {

@@ -83,9 +83,7 @@ func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
 	d := newDeployment(t, "[tuning]\nelection-timeout = '300ms'", 0)
 	path := d.nodes[0].getConfigPath()
 	writeFile(t, path, strings.Replace(readFile(t, path), "'300ms'", "'3s'\nheartbeat-interval = '1s'\nlease = '3s'", 1))
-	for index := range d.nodes {
-		d.startNode(index, "1")
-	}
+	d.createCluster()
 	d.waitUntilSettled()
 	countElections := func() (count int) {
 		for _, n := range d.nodes {
