@@ -221,6 +221,12 @@ func (s *scenario) restartEmpty() {
 	for _, node := range s.cluster.GetNodes() {
 		node.Start()
 	}
+	s.startBootstrap()
+}
+
+// startBootstrap runs the bootstrap command, which waits until every node runs.
+func (s *scenario) startBootstrap() {
+	s.cluster.StartBootstrap(s.cluster.GetNode(nodeA).GetEngine().GetTopology())
 }
 
 func TestUnannouncedCoordinatorCommitsEvent(t *testing.T) {

@@ -342,6 +342,7 @@ func (s *scenario) rebuildCluster() (startEarlierDisk func()) {
 	s.runFor(time.Second)
 	startEarlierDisk = s.cloneDisks(nodeP)
 	s.wipeDisks(slices.Concat(lossMembers, lossWitnesses)...)
+	s.startBootstrap()
 	s.waitUntilSettled()
 	s.requireSetup(s.tryWriter(progressTimeout, 2, x).Err == nil, "the write of x failed")
 	return startEarlierDisk
