@@ -7,7 +7,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -100,7 +99,7 @@ func (e *Engine) findExecutor(group ident.GroupID) *Executor {
 }
 
 // resolveAddress returns the ports that get a message.
-func (e *Engine) resolveAddress(address link.Address) []*port {
+func (e *Engine) resolveAddress(address protocol.Address) []*port {
 	switch address.Receivers {
 	case 0:
 		group, index := address.GetTarget()
@@ -112,7 +111,7 @@ func (e *Engine) resolveAddress(address link.Address) []*port {
 			return nil
 		}
 		return e.ports[index : index+1]
-	case link.ReceiverRoots:
+	case protocol.ReceiverRoots:
 		return e.rootPorts
 	default:
 		return e.ports

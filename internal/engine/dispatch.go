@@ -1,9 +1,6 @@
 package engine
 
 import (
-	"slices"
-
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
@@ -13,19 +10,14 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// messages has one message of each kind that a messageRun lacks, indexed by kind, into which frames are decoded.
-type messages [protocol.MessageSilentShards + 1]protocol.Message
+// messages has one message of each kind that executors handle, indexed by kind, into which frames are decoded.
+type messages [protocol.MaxMessageKind + 1]protocol.Message
 
 func newMessages() (all messages) {
-	for _, message := range []protocol.Message{&protocol.Quiesce{}, &protocol.RaiseQuiesce{}, &protocol.AncestorQuery{},
-		&protocol.Facts{}, &protocol.Outcomes{}, &protocol.OutcomeAck{}, &protocol.Inquiry{}, &protocol.Extend{}, &protocol.ExtendAck{},
-		&protocol.ReleaseQuery{}, &protocol.ReleaseAck{}, &protocol.Withdraw{}, &protocol.CounterWait{}, &protocol.CreditProbe{},
-		&protocol.RouteQuery{}, &protocol.RouteInfo{}, &protocol.Forward{}, &protocol.ForwardResult{},
-		&protocol.LastCommitQuery{}, &protocol.LastCommit{}, &protocol.SkipQuery{}, &protocol.SkipAnswer{},
-		&protocol.WallClockQuery{}, &protocol.WallClock{}, &protocol.RequiredFailure{}, &protocol.RequiredFailureAck{},
-		&protocol.CallStatus{}, &protocol.SilentShards{}} {
-		all[message.GetKind()] = message
+	for kind := range all {
+		all[kind] = protocol.NewMessage(protocol.MessageKind(kind))
 	}
+	all[protocol.MessageRaft] = nil
 	return all
 }
 
@@ -47,56 +39,18 @@ func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 		if message != nil {
 			message.Decode(r)
 		}
-		if message == nil || r.Err != nil || !e.isValid(message) {
+		if message == nil || r.Err != nil || !message.IsValid(e.env.Topology) {
 			e.env.Logger.Error("a peer sent a malformed message", "peer", e.env.Topology.GetNode(from).Name, "kind", int(kind))
 			break
 		}
-		retainFields(&e.retainer, message)
+		if borrower, isBorrower := message.(protocol.Borrower); isBorrower {
+			borrower.RetainFields(&e.retainer)
+		}
 		if e.run.messages = append(e.run.messages, message); !isInRun || e.run.isFull() {
 			e.handleRun(from)
 		}
 	}
 	e.handleRun(from)
-}
-
-// isValid checks the IDs that handlers use as indexes.
-func (e *Executor) isValid(message protocol.Message) bool {
-	env := &e.env
-	switch m := message.(type) {
-	case *protocol.Call:
-		for _, node := range m.Ancestors {
-			if env.Topology.GetNode(node) == nil {
-				return false
-			}
-		}
-		group := m.Activity.Transaction.Coordinator
-		return env.HasRole(m.Shard, topology.RoleShard) && (m.Flags&protocol.CallSnapshot != 0) == (group == 0) && (group == 0 || env.HasRole(group, topology.RoleCoordinator))
-	case *protocol.Reply:
-		for _, participant := range m.Participants {
-			if !env.HasRole(participant.Shard, topology.RoleShard) {
-				return false
-			}
-		}
-		return m.Err != nil || (m.Status != protocol.ReplyFailed && m.Status != protocol.ReplyAborted)
-	case *protocol.CallStatus:
-		return !slices.ContainsFunc(m.Shards, func(group ident.GroupID) bool { return !env.HasRole(group, topology.RoleShard) })
-	case *protocol.RouteQuery:
-		return env.Topology.GetGroup(m.Group) != nil
-	case *protocol.RouteInfo:
-		return env.Topology.GetGroup(m.Group) != nil && (m.Leader == 0 || env.Topology.GetNode(m.Leader) != nil)
-	case *protocol.Forward:
-		return env.HasRole(m.Coordinator, topology.RoleCoordinator)
-	case *protocol.LastCommitQuery:
-		return env.HasRole(m.Coordinator, topology.RoleCoordinator) && (m.Origin == 0 || env.Topology.GetNode(m.Origin) != nil)
-	case *protocol.LastCommit:
-		return env.HasRole(m.Coordinator, topology.RoleCoordinator) && (m.Origin == 0 || env.Topology.GetNode(m.Origin) != nil)
-	case *protocol.WallClockQuery:
-		return int(m.ExecutorIndex) < ident.MaxExecutorCount
-	case interface{ GetPair() protocol.Pair }:
-		return env.HasRole(m.GetPair().Coordinator, topology.RoleCoordinator) && env.HasRole(m.GetPair().Shard, topology.RoleShard)
-	default:
-		return true
-	}
 }
 
 func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {

@@ -1,10 +1,8 @@
 package engine
 
 import (
-	"strings"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -37,26 +35,5 @@ func (e *event) recycleBuffer() {
 		e.buffer.Reset()
 		messageBufferPool.Put(e.buffer)
 		e.buffer, e.data = nil, nil
-	}
-}
-
-// retainFields replaces each field of a decoded message that aliases its buffer, so that handlers may keep any.
-// The runtime does that for a Call, unless it is a direct one.
-func retainFields(retainer *wire.Retainer, message protocol.Message) {
-	switch m := message.(type) {
-	case *protocol.Reply:
-		m.Result = retainer.Retain(m.Result)
-		if m.Events != nil {
-			m.Events = retainer.Retain(m.Events)
-		}
-	case *protocol.Forward:
-		if m.Request != nil {
-			operation := &m.Request.Operation
-			operation.Key.Name, operation.Value.Bytes = strings.Clone(operation.Key.Name), retainer.Retain(operation.Value.Bytes)
-			m.Request.Arguments = retainer.Retain(m.Request.Arguments)
-		}
-	case *protocol.ForwardResult:
-		response := &m.Response
-		response.Result, response.Value.Bytes = retainer.Retain(response.Result), retainer.Retain(response.Value.Bytes)
 	}
 }

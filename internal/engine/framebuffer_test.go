@@ -25,7 +25,7 @@ func TestRetainedMessagesSurviveTheReuseOfTheirBuffer(t *testing.T) {
 			sent.Encode(&expected)
 			buffer, received := bytes.Clone(expected.Data), reflect.New(reflect.TypeOf(sent).Elem()).Interface().(protocol.Message)
 			received.Decode(&wire.Reader{Data: buffer})
-			retainFields(&retainer, received)
+			received.(protocol.Borrower).RetainFields(&retainer)
 			clear(buffer)
 			received.Encode(&actual)
 			if !bytes.Equal(actual.Data, expected.Data) {

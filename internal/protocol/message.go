@@ -1,55 +1,11 @@
 package protocol
 
 import (
+	"strings"
+
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
-
-// MessageKind is the first byte of a message. A frame is a concatenation of messages.
-type MessageKind uint8
-
-// The message kinds. Their values are part of the wire format.
-const (
-	MessageRaft MessageKind = iota + 1
-	MessageCall
-	MessageReply
-	MessageQuiesce
-	MessageAncestorQuery
-	MessageFacts
-	MessageOutcomes
-	MessageOutcomeAck
-	MessageInquiry
-	MessageExtend
-	MessageRaiseQuiesce
-	MessageExtendAck
-	MessageReleaseQuery
-	MessageReleaseAck
-	MessageCreditProbe
-	MessageRouteQuery
-	MessageRouteInfo
-	MessageForward
-	MessageForwardResult
-	MessageWithdraw
-	MessageCounterWait
-	MessageLastCommitQuery
-	MessageLastCommit
-	MessageSkipQuery
-	MessageSkipAnswer
-	MessageWallClockQuery
-	MessageWallClock
-	MessageRequiredFailure
-	MessageRequiredFailureAck
-	MessageCallStatus
-	MessageSilentShards
-)
-
-// Message is one message between nodes.
-type Message interface {
-	GetKind() MessageKind
-	Encode(w *wire.Writer)
-	// Decode replaces every field.
-	Decode(r *wire.Reader)
-}
 
 // Raft carries a payload of the consensus layer.
 type Raft struct {
@@ -62,8 +18,19 @@ type Raft struct {
 	IsCatchUp, IsForSuccessor bool
 }
 
+// MessageRaft is the kind of Raft.
+const MessageRaft MessageKind = 1
+
+var _ = registerMessage[Raft]()
+
 // GetKind implements Message.
 func (*Raft) GetKind() MessageKind { return MessageRaft }
+
+// GetRouting implements Message. The Raft host takes the message, and Group selects its stream.
+func (*Raft) GetRouting() Routing { return Routing{} }
+
+// IsValid implements Message.
+func (*Raft) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *Raft) Encode(w *wire.Writer) { w.Data = append(w.Data, m.Payload...) }
@@ -74,8 +41,19 @@ func (m *Raft) Decode(r *wire.Reader) { *m, r.Data = Raft{Payload: r.Data}, nil 
 // RouteQuery asks a replica for its group's leader.
 type RouteQuery struct{ Group ident.GroupID }
 
+// MessageRouteQuery is the kind of RouteQuery.
+const MessageRouteQuery MessageKind = 16
+
+var _ = registerMessage[RouteQuery]()
+
 // GetKind implements Message.
 func (*RouteQuery) GetKind() MessageKind { return MessageRouteQuery }
+
+// GetRouting implements Message.
+func (m *RouteQuery) GetRouting() Routing { return Routing{Address: newOptionalGroupAddress(m.Group)} }
+
+// IsValid implements Message.
+func (m *RouteQuery) IsValid(known KnownIDs) bool { return known.HasGroup(m.Group) }
 
 // Encode implements Message.
 func (m *RouteQuery) Encode(w *wire.Writer) { PutGroup(w, m.Group) }
@@ -95,8 +73,21 @@ type RouteInfo struct {
 	Predecessor ident.NodeID
 }
 
+// MessageRouteInfo is the kind of RouteInfo.
+const MessageRouteInfo MessageKind = 17
+
+var _ = registerMessage[RouteInfo]()
+
 // GetKind implements Message.
 func (*RouteInfo) GetKind() MessageKind { return MessageRouteInfo }
+
+// GetRouting implements Message.
+func (*RouteInfo) GetRouting() Routing { return Routing{Address: Address{Receivers: AllReceivers}} }
+
+// IsValid implements Message.
+func (m *RouteInfo) IsValid(known KnownIDs) bool {
+	return known.HasGroup(m.Group) && (m.Leader == 0 || known.HasNode(m.Leader))
+}
 
 // Encode implements Message.
 func (m *RouteInfo) Encode(w *wire.Writer) {
@@ -121,8 +112,38 @@ type Forward struct {
 	Request     *Request
 }
 
+// MessageForward is the kind of Forward.
+const MessageForward MessageKind = 18
+
+var _ = registerMessage[Forward]()
+
 // GetKind implements Message.
 func (*Forward) GetKind() MessageKind { return MessageForward }
+
+// GetRouting implements Message.
+func (m *Forward) GetRouting() Routing {
+	id := m.Transaction
+	if m.Request != nil {
+		id = m.Request.Handle.Transaction
+	}
+	if id.Coordinator == 0 {
+		id.Sequence = m.ID
+	}
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator), Stream: getTransactionStream(id), Hints: HintForwarded}
+}
+
+// IsValid implements Message.
+func (m *Forward) IsValid(known KnownIDs) bool { return known.HasCoordinator(m.Coordinator) }
+
+// RetainFields implements Borrower.
+func (m *Forward) RetainFields(retainer *wire.Retainer) {
+	if m.Request != nil {
+		operation := &m.Request.Operation
+		operation.Key.Name = strings.Clone(operation.Key.Name)
+		operation.Value.Bytes = retainer.Retain(operation.Value.Bytes)
+		m.Request.Arguments = retainer.Retain(m.Request.Arguments)
+	}
+}
 
 // Encode implements Message.
 func (m *Forward) Encode(w *wire.Writer) {
@@ -152,8 +173,28 @@ type ForwardResult struct {
 	Response  Response
 }
 
+// MessageForwardResult is the kind of ForwardResult.
+const MessageForwardResult MessageKind = 19
+
+var _ = registerMessage[ForwardResult]()
+
 // GetKind implements Message.
 func (*ForwardResult) GetKind() MessageKind { return MessageForwardResult }
+
+// GetRouting implements Message.
+func (m *ForwardResult) GetRouting() Routing {
+	stream := getTransactionStream(ident.TransactionID{Sequence: m.ID})
+	return Routing{Address: Address{Receivers: ReceiverRoots}, Stream: stream, Hints: HintForwarded}
+}
+
+// IsValid implements Message.
+func (*ForwardResult) IsValid(KnownIDs) bool { return true }
+
+// RetainFields implements Borrower.
+func (m *ForwardResult) RetainFields(retainer *wire.Retainer) {
+	m.Response.Result = retainer.Retain(m.Response.Result)
+	m.Response.Value.Bytes = retainer.Retain(m.Response.Value.Bytes)
+}
 
 // Encode implements Message.
 func (m *ForwardResult) Encode(w *wire.Writer) {

@@ -84,8 +84,34 @@ type Call struct {
 	Arguments      []byte
 }
 
+// MessageCall is the kind of Call.
+const MessageCall MessageKind = 2
+
+var _ = registerMessage[Call]()
+
 // GetKind implements Message.
 func (*Call) GetKind() MessageKind { return MessageCall }
+
+// GetRouting implements Message.
+func (m *Call) GetRouting() Routing {
+	routing := Routing{Address: newGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+	routing.Expiry = m.TimeoutAt
+	if len(m.Ancestors) > 0 {
+		routing.Hints = HintNested
+	}
+	return routing
+}
+
+// IsValid implements Message.
+func (m *Call) IsValid(known KnownIDs) bool {
+	for _, node := range m.Ancestors {
+		if !known.HasNode(node) {
+			return false
+		}
+	}
+	group, isSnapshot := m.Activity.Transaction.Coordinator, m.Flags&CallSnapshot != 0
+	return known.HasShard(m.Shard) && isSnapshot == (group == 0) && (isSnapshot || known.HasCoordinator(group))
+}
 
 // Encode implements Message. Arguments comes last, so that a link can queue it without a copy.
 func (m *Call) Encode(w *wire.Writer) {
@@ -203,8 +229,48 @@ type Reply struct {
 	Events []byte
 }
 
+// MessageReply is the kind of Reply.
+const MessageReply MessageKind = 3
+
+var _ = registerMessage[Reply]()
+
 // GetKind implements Message.
 func (*Reply) GetKind() MessageKind { return MessageReply }
+
+// GetRouting implements Message.
+func (m *Reply) GetRouting() Routing {
+	routing := Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction)}
+	routing.Expiry = m.TimeoutAt
+	depth := m.Activity.Path.GetDepth()
+	if depth == 1 {
+		routing.Address = newRootAddress(m.Activity.Transaction)
+	}
+	if len(m.Participants) == 1 {
+		routing.Hints = HintCommitted
+	}
+	if depth > 1 || len(m.Participants) > 1 {
+		routing.Hints |= HintNested
+	}
+	return routing
+}
+
+// IsValid implements Message.
+func (m *Reply) IsValid(known KnownIDs) bool {
+	for _, participant := range m.Participants {
+		if !known.HasShard(participant.Shard) {
+			return false
+		}
+	}
+	return m.Err != nil || (m.Status != ReplyFailed && m.Status != ReplyAborted)
+}
+
+// RetainFields implements Borrower.
+func (m *Reply) RetainFields(retainer *wire.Retainer) {
+	m.Result = retainer.Retain(m.Result)
+	if m.Events != nil {
+		m.Events = retainer.Retain(m.Events)
+	}
+}
 
 // Encode implements Message. Result comes last, so that a link can queue it without a copy.
 func (m *Reply) Encode(w *wire.Writer) {
@@ -262,8 +328,21 @@ type Quiesce struct {
 	IsLongRunning bool
 }
 
+// MessageQuiesce is the kind of Quiesce.
+const MessageQuiesce MessageKind = 4
+
+var _ = registerMessage[Quiesce]()
+
 // GetKind implements Message.
 func (*Quiesce) GetKind() MessageKind { return MessageQuiesce }
+
+// GetRouting implements Message.
+func (m *Quiesce) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*Quiesce) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *Quiesce) Encode(w *wire.Writer) {
@@ -284,8 +363,21 @@ type AncestorQuery struct {
 	Owner, Waiter ident.Path
 }
 
+// MessageAncestorQuery is the kind of AncestorQuery.
+const MessageAncestorQuery MessageKind = 5
+
+var _ = registerMessage[AncestorQuery]()
+
 // GetKind implements Message.
 func (*AncestorQuery) GetKind() MessageKind { return MessageAncestorQuery }
+
+// GetRouting implements Message.
+func (m *AncestorQuery) GetRouting() Routing {
+	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Ancestor.Transaction)}
+}
+
+// IsValid implements Message.
+func (*AncestorQuery) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *AncestorQuery) Encode(w *wire.Writer) {
@@ -307,8 +399,25 @@ type Facts struct {
 	Facts       []nesting.Fact
 }
 
+// MessageFacts is the kind of Facts.
+const MessageFacts MessageKind = 6
+
+var _ = registerMessage[Facts]()
+
 // GetKind implements Message.
 func (*Facts) GetKind() MessageKind { return MessageFacts }
+
+// GetRouting implements Message.
+func (m *Facts) GetRouting() Routing {
+	routing := Routing{Address: newGroupAddress(m.Shard), Stream: getTransactionStream(m.Transaction)}
+	if m.Shard == 0 {
+		routing.Address = newRootAddress(m.Transaction)
+	}
+	return routing
+}
+
+// IsValid implements Message.
+func (*Facts) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *Facts) Encode(w *wire.Writer) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -13,8 +14,19 @@ type WallClockQuery struct {
 	ExecutorIndex uint8
 }
 
+// MessageWallClockQuery is the kind of WallClockQuery.
+const MessageWallClockQuery MessageKind = 26
+
+var _ = registerMessage[WallClockQuery]()
+
 // GetKind implements Message.
 func (*WallClockQuery) GetKind() MessageKind { return MessageWallClockQuery }
+
+// GetRouting implements Message.
+func (*WallClockQuery) GetRouting() Routing { return Routing{Address: newExecutorAddress(0)} }
+
+// IsValid implements Message.
+func (m *WallClockQuery) IsValid(KnownIDs) bool { return int(m.ExecutorIndex) < ident.MaxExecutorCount }
 
 // Encode implements Message.
 func (m *WallClockQuery) Encode(w *wire.Writer) {
@@ -34,8 +46,21 @@ type WallClock struct {
 	Reading time.Duration
 }
 
+// MessageWallClock is the kind of WallClock.
+const MessageWallClock MessageKind = 27
+
+var _ = registerMessage[WallClock]()
+
 // GetKind implements Message.
 func (*WallClock) GetKind() MessageKind { return MessageWallClock }
+
+// GetRouting implements Message.
+func (m *WallClock) GetRouting() Routing {
+	return Routing{Address: newExecutorAddress(int(m.ExecutorIndex))}
+}
+
+// IsValid implements Message.
+func (*WallClock) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *WallClock) Encode(w *wire.Writer) {

@@ -19,8 +19,24 @@ type CreditProbe struct {
 	IsAnswer      bool
 }
 
+// MessageCreditProbe is the kind of CreditProbe.
+const MessageCreditProbe MessageKind = 15
+
+var _ = registerMessage[CreditProbe]()
+
 // GetKind implements Message.
 func (*CreditProbe) GetKind() MessageKind { return MessageCreditProbe }
+
+// GetRouting implements Message.
+func (m *CreditProbe) GetRouting() Routing {
+	if m.IsAnswer {
+		return Routing{Address: newExecutorAddress(int(m.ExecutorIndex))}
+	}
+	return Routing{Address: newGroupAddress(m.Group)}
+}
+
+// IsValid implements Message.
+func (*CreditProbe) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *CreditProbe) Encode(w *wire.Writer) {

@@ -21,8 +21,21 @@ type RaiseQuiesce struct {
 	Quiesce  clock.Timestamp
 }
 
+// MessageRaiseQuiesce is the kind of RaiseQuiesce.
+const MessageRaiseQuiesce MessageKind = 11
+
+var _ = registerMessage[RaiseQuiesce]()
+
 // GetKind implements Message.
 func (*RaiseQuiesce) GetKind() MessageKind { return MessageRaiseQuiesce }
+
+// GetRouting implements Message.
+func (m *RaiseQuiesce) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*RaiseQuiesce) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *RaiseQuiesce) Encode(w *wire.Writer) {
@@ -47,8 +60,19 @@ type Extend struct {
 	Failures      []MemberFailures
 }
 
+// MessageExtend is the kind of Extend.
+const MessageExtend MessageKind = 10
+
+var _ = registerMessage[Extend]()
+
 // GetKind implements Message.
 func (*Extend) GetKind() MessageKind { return MessageExtend }
+
+// GetRouting implements Message.
+func (m *Extend) GetRouting() Routing { return Routing{Address: newOptionalGroupAddress(m.Shard)} }
+
+// IsValid implements Message.
+func (m *Extend) IsValid(known KnownIDs) bool { return m.isKnown(known) }
 
 // Encode implements Message.
 func (m *Extend) Encode(w *wire.Writer) {
@@ -90,8 +114,21 @@ type ExtendAck struct {
 	Callees []MemberCallees
 }
 
+// MessageExtendAck is the kind of ExtendAck.
+const MessageExtendAck MessageKind = 12
+
+var _ = registerMessage[ExtendAck]()
+
 // GetKind implements Message.
 func (*ExtendAck) GetKind() MessageKind { return MessageExtendAck }
+
+// GetRouting implements Message.
+func (m *ExtendAck) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+}
+
+// IsValid implements Message.
+func (m *ExtendAck) IsValid(known KnownIDs) bool { return m.isKnown(known) }
 
 // Encode implements Message.
 func (m *ExtendAck) Encode(w *wire.Writer) {

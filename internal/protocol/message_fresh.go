@@ -17,8 +17,23 @@ type LastCommitQuery struct {
 	Origin ident.NodeID
 }
 
+// MessageLastCommitQuery is the kind of LastCommitQuery.
+const MessageLastCommitQuery MessageKind = 22
+
+var _ = registerMessage[LastCommitQuery]()
+
 // GetKind implements Message.
 func (*LastCommitQuery) GetKind() MessageKind { return MessageLastCommitQuery }
+
+// GetRouting implements Message.
+func (m *LastCommitQuery) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+}
+
+// IsValid implements Message.
+func (m *LastCommitQuery) IsValid(known KnownIDs) bool {
+	return known.HasCoordinator(m.Coordinator) && (m.Origin == 0 || known.HasNode(m.Origin))
+}
 
 // Encode implements Message.
 func (m *LastCommitQuery) Encode(w *wire.Writer) {
@@ -42,8 +57,26 @@ type LastCommit struct {
 	Origin ident.NodeID
 }
 
+// MessageLastCommit is the kind of LastCommit.
+const MessageLastCommit MessageKind = 23
+
+var _ = registerMessage[LastCommit]()
+
 // GetKind implements Message.
 func (*LastCommit) GetKind() MessageKind { return MessageLastCommit }
+
+// GetRouting implements Message.
+func (m *LastCommit) GetRouting() Routing {
+	if m.Origin != 0 {
+		return Routing{Address: newGroupAddress(m.Coordinator)}
+	}
+	return Routing{Address: Address{Receivers: ReceiverRoots}}
+}
+
+// IsValid implements Message.
+func (m *LastCommit) IsValid(known KnownIDs) bool {
+	return known.HasCoordinator(m.Coordinator) && (m.Origin == 0 || known.HasNode(m.Origin))
+}
 
 // Encode implements Message.
 func (m *LastCommit) Encode(w *wire.Writer) {

@@ -10,8 +10,9 @@ import (
 // Pair names the coordinator and the shard between which a message travels.
 type Pair struct{ Coordinator, Shard ident.GroupID }
 
-// GetPair returns p.
-func (p Pair) GetPair() Pair { return p }
+func (p Pair) isKnown(known KnownIDs) bool {
+	return known.HasCoordinator(p.Coordinator) && known.HasShard(p.Shard)
+}
 
 func putPair(w *wire.Writer, pair Pair) {
 	PutGroup(w, pair.Coordinator)
@@ -57,8 +58,19 @@ type Outcomes struct {
 	Releases []uint64
 }
 
+// MessageOutcomes is the kind of Outcomes.
+const MessageOutcomes MessageKind = 7
+
+var _ = registerMessage[Outcomes]()
+
 // GetKind implements Message.
 func (*Outcomes) GetKind() MessageKind { return MessageOutcomes }
+
+// GetRouting implements Message.
+func (m *Outcomes) GetRouting() Routing { return Routing{Address: newOptionalGroupAddress(m.Shard)} }
+
+// IsValid implements Message.
+func (m *Outcomes) IsValid(known KnownIDs) bool { return m.isKnown(known) }
 
 // Encode implements Message.
 func (m *Outcomes) Encode(w *wire.Writer) {
@@ -126,8 +138,21 @@ type OutcomeAck struct {
 	Closed clock.Timestamp
 }
 
+// MessageOutcomeAck is the kind of OutcomeAck.
+const MessageOutcomeAck MessageKind = 8
+
+var _ = registerMessage[OutcomeAck]()
+
 // GetKind implements Message.
 func (*OutcomeAck) GetKind() MessageKind { return MessageOutcomeAck }
+
+// GetRouting implements Message.
+func (m *OutcomeAck) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+}
+
+// IsValid implements Message.
+func (m *OutcomeAck) IsValid(known KnownIDs) bool { return m.isKnown(known) }
 
 // Encode implements Message.
 func (m *OutcomeAck) Encode(w *wire.Writer) {
@@ -175,8 +200,21 @@ type Inquiry struct {
 	Questions []Question
 }
 
+// MessageInquiry is the kind of Inquiry.
+const MessageInquiry MessageKind = 9
+
+var _ = registerMessage[Inquiry]()
+
 // GetKind implements Message.
 func (*Inquiry) GetKind() MessageKind { return MessageInquiry }
+
+// GetRouting implements Message.
+func (m *Inquiry) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+}
+
+// IsValid implements Message.
+func (m *Inquiry) IsValid(known KnownIDs) bool { return m.isKnown(known) }
 
 // Encode implements Message.
 func (m *Inquiry) Encode(w *wire.Writer) {

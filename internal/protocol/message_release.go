@@ -11,11 +11,24 @@ type ReleaseQuery struct {
 	Shard       ident.GroupID
 }
 
+// MessageReleaseQuery is the kind of ReleaseQuery.
+const MessageReleaseQuery MessageKind = 13
+
+var _ = registerMessage[ReleaseQuery]()
+
 // GetKind implements Message.
 func (*ReleaseQuery) GetKind() MessageKind { return MessageReleaseQuery }
 
-// GetPair returns the coordinator and the shard between which the message travels.
-func (m *ReleaseQuery) GetPair() Pair {
+// GetRouting implements Message.
+func (m *ReleaseQuery) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard)}
+}
+
+// IsValid implements Message.
+func (m *ReleaseQuery) IsValid(known KnownIDs) bool { return m.getPair().isKnown(known) }
+
+// getPair returns the coordinator and the shard between which the message travels.
+func (m *ReleaseQuery) getPair() Pair {
 	return Pair{Coordinator: m.Transaction.Coordinator, Shard: m.Shard}
 }
 
@@ -33,5 +46,18 @@ func (m *ReleaseQuery) Decode(r *wire.Reader) {
 // ReleaseAck answers a ReleaseQuery: the shard's log has no lock of the transaction.
 type ReleaseAck struct{ ReleaseQuery }
 
+// MessageReleaseAck is the kind of ReleaseAck.
+const MessageReleaseAck MessageKind = 14
+
+var _ = registerMessage[ReleaseAck]()
+
 // GetKind implements Message.
 func (*ReleaseAck) GetKind() MessageKind { return MessageReleaseAck }
+
+// GetRouting implements Message.
+func (m *ReleaseAck) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Transaction.Coordinator)}
+}
+
+// IsValid implements Message.
+func (m *ReleaseAck) IsValid(known KnownIDs) bool { return m.getPair().isKnown(known) }

@@ -23,8 +23,21 @@ type RequiredFailure struct {
 	Status   RequiredStatus
 }
 
+// MessageRequiredFailure is the kind of RequiredFailure.
+const MessageRequiredFailure MessageKind = 28
+
+var _ = registerMessage[RequiredFailure]()
+
 // GetKind implements Message.
 func (*RequiredFailure) GetKind() MessageKind { return MessageRequiredFailure }
+
+// GetRouting implements Message.
+func (m *RequiredFailure) GetRouting() Routing {
+	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*RequiredFailure) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *RequiredFailure) Encode(w *wire.Writer) {
@@ -47,8 +60,21 @@ type RequiredFailureAck struct {
 	Activity ActivityID
 }
 
+// MessageRequiredFailureAck is the kind of RequiredFailureAck.
+const MessageRequiredFailureAck MessageKind = 29
+
+var _ = registerMessage[RequiredFailureAck]()
+
 // GetKind implements Message.
 func (*RequiredFailureAck) GetKind() MessageKind { return MessageRequiredFailureAck }
+
+// GetRouting implements Message.
+func (m *RequiredFailureAck) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*RequiredFailureAck) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *RequiredFailureAck) Encode(w *wire.Writer) { putActivityID(w, m.Activity) }

@@ -21,8 +21,21 @@ type Withdraw struct {
 	Activity ActivityID
 }
 
+// MessageWithdraw is the kind of Withdraw.
+const MessageWithdraw MessageKind = 20
+
+var _ = registerMessage[Withdraw]()
+
 // GetKind implements Message.
 func (*Withdraw) GetKind() MessageKind { return MessageWithdraw }
+
+// GetRouting implements Message.
+func (m *Withdraw) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*Withdraw) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *Withdraw) Encode(w *wire.Writer) { putActivityID(w, m.Activity) }
@@ -38,8 +51,21 @@ type CounterWait struct {
 	IsScarce    bool
 }
 
+// MessageCounterWait is the kind of CounterWait.
+const MessageCounterWait MessageKind = 21
+
+var _ = registerMessage[CounterWait]()
+
 // GetKind implements Message.
 func (*CounterWait) GetKind() MessageKind { return MessageCounterWait }
+
+// GetRouting implements Message.
+func (m *CounterWait) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Transaction.Coordinator)}
+}
+
+// IsValid implements Message.
+func (*CounterWait) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *CounterWait) Encode(w *wire.Writer) {

@@ -13,11 +13,24 @@ type SkipQuery struct {
 	ShardTerm, Number uint64
 }
 
+// MessageSkipQuery is the kind of SkipQuery.
+const MessageSkipQuery MessageKind = 24
+
+var _ = registerMessage[SkipQuery]()
+
 // GetKind implements Message.
 func (*SkipQuery) GetKind() MessageKind { return MessageSkipQuery }
 
-// GetPair returns the coordinator and the shard between which the message travels.
-func (m *SkipQuery) GetPair() Pair {
+// GetRouting implements Message.
+func (m *SkipQuery) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Owner.Transaction.Coordinator)}
+}
+
+// IsValid implements Message.
+func (m *SkipQuery) IsValid(known KnownIDs) bool { return m.getPair().isKnown(known) }
+
+// getPair returns the coordinator and the shard between which the message travels.
+func (m *SkipQuery) getPair() Pair {
 	return Pair{Coordinator: m.Owner.Transaction.Coordinator, Shard: m.Shard}
 }
 
@@ -41,8 +54,19 @@ type SkipAnswer struct {
 	IsHeld bool
 }
 
+// MessageSkipAnswer is the kind of SkipAnswer.
+const MessageSkipAnswer MessageKind = 25
+
+var _ = registerMessage[SkipAnswer]()
+
 // GetKind implements Message.
 func (*SkipAnswer) GetKind() MessageKind { return MessageSkipAnswer }
+
+// GetRouting implements Message.
+func (m *SkipAnswer) GetRouting() Routing { return Routing{Address: newOptionalGroupAddress(m.Shard)} }
+
+// IsValid implements Message.
+func (m *SkipAnswer) IsValid(known KnownIDs) bool { return m.getPair().isKnown(known) }
 
 // Encode implements Message.
 func (m *SkipAnswer) Encode(w *wire.Writer) {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -14,8 +16,23 @@ type CallStatus struct {
 	Wait string
 }
 
+// MessageCallStatus is the kind of CallStatus.
+const MessageCallStatus MessageKind = 30
+
+var _ = registerMessage[CallStatus]()
+
 // GetKind implements Message.
 func (*CallStatus) GetKind() MessageKind { return MessageCallStatus }
+
+// GetRouting implements Message.
+func (m *CallStatus) GetRouting() Routing {
+	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (m *CallStatus) IsValid(known KnownIDs) bool {
+	return !slices.ContainsFunc(m.Shards, func(group ident.GroupID) bool { return !known.HasShard(group) })
+}
 
 // Encode implements Message.
 func (m *CallStatus) Encode(w *wire.Writer) {
@@ -39,8 +56,21 @@ type SilentShards struct {
 	MayFail bool
 }
 
+// MessageSilentShards is the kind of SilentShards.
+const MessageSilentShards MessageKind = 31
+
+var _ = registerMessage[SilentShards]()
+
 // GetKind implements Message.
 func (*SilentShards) GetKind() MessageKind { return MessageSilentShards }
+
+// GetRouting implements Message.
+func (m *SilentShards) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*SilentShards) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
 func (m *SilentShards) Encode(w *wire.Writer) {

@@ -230,6 +230,24 @@ func (t *Topology) GetGroup(id ident.GroupID) *Group {
 	return &t.Groups[id-1]
 }
 
+// HasNode reports whether t has the node id, which may be removed.
+func (t *Topology) HasNode(id ident.NodeID) bool { return t.GetNode(id) != nil }
+
+// HasGroup reports whether t has the group id.
+func (t *Topology) HasGroup(id ident.GroupID) bool { return t.GetGroup(id) != nil }
+
+// HasShard reports whether id is a shard of t.
+func (t *Topology) HasShard(id ident.GroupID) bool { return t.HasRole(id, RoleShard) }
+
+// HasCoordinator reports whether id is a coordinator of t.
+func (t *Topology) HasCoordinator(id ident.GroupID) bool { return t.HasRole(id, RoleCoordinator) }
+
+// HasRole reports whether the group id exists and has role.
+func (t *Topology) HasRole(id ident.GroupID, role Role) bool {
+	group := t.GetGroup(id)
+	return group != nil && group.Role == role
+}
+
 // MayAddGroup reports whether a later version than t may add the group id.
 func (t *Topology) MayAddGroup(id ident.GroupID) bool {
 	return int(id) > len(t.Groups) && id <= MaxGroupCount

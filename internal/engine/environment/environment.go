@@ -66,8 +66,7 @@ func (e *Environment) SendToLeader(group ident.GroupID, message protocol.Message
 
 // HasRole reports whether group exists and has role.
 func (e *Environment) HasRole(group ident.GroupID, role topology.Role) bool {
-	description := e.Topology.GetGroup(group)
-	return description != nil && description.Role == role
+	return e.Topology.HasRole(group, role)
 }
 
 // MayHaveRole is HasRole for a group that a log entry names. A crash can lose the topology that added the

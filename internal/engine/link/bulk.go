@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -35,7 +36,7 @@ const (
 // bulkMessage consists of data and payload.
 type bulkMessage struct {
 	data, payload []byte
-	stream        streamID
+	stream        protocol.StreamID
 	// expiry, unless 0, is the time from which the receiver has no use for the message.
 	expiry   clock.Timestamp
 	queuedAt time.Duration
@@ -63,7 +64,7 @@ type queuedStream struct {
 // bulkState is the part of a link that only bulk messages need.
 type bulkState struct {
 	lanes   [laneCount]lane
-	streams map[streamID]queuedStream
+	streams map[protocol.StreamID]queuedStream
 	// sentAt is the local time of the last fragment.
 	sentAt   time.Duration
 	needsAck bool
@@ -72,7 +73,7 @@ type bulkState struct {
 
 func (s *Set) getOrCreateBulkState(l *link) *bulkState {
 	if l.bulk == nil {
-		l.bulk = &bulkState{streams: map[streamID]queuedStream{}}
+		l.bulk = &bulkState{streams: map[protocol.StreamID]queuedStream{}}
 		for index := range laneCount {
 			l.bulk.lanes[index].window = newCongestionWindow(s.config.BulkBytes, index)
 		}
@@ -114,7 +115,7 @@ func (l *link) isCongested(now time.Duration) bool {
 	return messages.GetLength() > 0 && now-messages.Get(0).queuedAt > maxLaneDelay
 }
 
-func (l *link) findQueuedStream(stream streamID) queuedStream {
+func (l *link) findQueuedStream(stream protocol.StreamID) queuedStream {
 	if l.bulk == nil || len(l.bulk.streams) == 0 {
 		return queuedStream{}
 	}
@@ -123,7 +124,7 @@ func (l *link) findQueuedStream(stream streamID) queuedStream {
 
 // selectLane reports whether a message of byteCount bytes is bulk. It then uses preferred, unless it follows its stream
 // into another lane.
-func (s *Set) selectLane(l *link, stream streamID, byteCount int, preferred laneIndex) (index laneIndex, isBulk bool) {
+func (s *Set) selectLane(l *link, stream protocol.StreamID, byteCount int, preferred laneIndex) (index laneIndex, isBulk bool) {
 	if stream == 0 {
 		return 0, false
 	}
@@ -175,7 +176,7 @@ func (b *bulkState) dropExpired(index laneIndex, now clock.Timestamp) {
 
 // GetUnsentRaftBytes returns the size of the messages of group that wait in a lane to peer.
 func (s *Set) GetUnsentRaftBytes(peer ident.NodeID, group ident.GroupID) int {
-	return s.getLink(peer).findQueuedStream(getRaftStream(group)).byteCount
+	return s.getLink(peer).findQueuedStream(protocol.GetRaftStream(group)).byteCount
 }
 
 // expediteBeforeBulk makes the earlier messages of each link leave now, so that no fragment overtakes one.

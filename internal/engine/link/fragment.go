@@ -1,11 +1,12 @@
 package link
 
 import (
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // The body of a frame that starts with one of these bytes is a fragment or an acknowledgement. No message has these kinds.
-const markerFragment, markerAck = ^byte(allReceivers), ^byte(allReceivers) - 1
+const markerFragment, markerAck = ^byte(protocol.AllReceivers), ^byte(protocol.AllReceivers) - 1
 
 // maxMessageBytes bounds the memory of one reassembly.
 const maxMessageBytes = 64 << 20

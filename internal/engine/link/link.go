@@ -158,7 +158,7 @@ type Set struct {
 	lastHeard time.Duration
 	// pacer counts the frames to all peers.
 	pacer, expeditedPacer timer.Pacer
-	// committedAt is the local time of the last message with hintCommitted, and hasNewCommit reports one since the last Flush.
+	// committedAt is the local time of the last message with protocol.HintCommitted, and hasNewCommit reports one since the last Flush.
 	committedAt   time.Duration
 	hasNewCommit  bool
 	helloThrottle timer.Throttle
@@ -200,7 +200,7 @@ func (s *Set) SendRaft(to ident.NodeID, message *protocol.Raft) {
 	if !isAccepted {
 		return
 	}
-	stream, preferred := getRaftStream(message.Group), laneEntries
+	stream, preferred := protocol.GetRaftStream(message.Group), laneEntries
 	if message.IsCatchUp && message.IsForSuccessor {
 		preferred = laneSuccessor
 	} else if message.IsCatchUp {

@@ -10,7 +10,9 @@ import (
 
 // PutMessage appends message to a frame's body: its Receivers and its kind in one byte, the target of its Address unless it has
 // Receivers or is for the Raft host, the length of its fields, and the fields.
-func PutMessage(w *wire.Writer, message protocol.Message) { putMessagePrefix(w, message, nil) }
+func PutMessage(w *wire.Writer, message protocol.Message) {
+	putMessagePrefix(w, message, message.GetRouting().Address, nil)
+}
 
 // findLargePayload returns the last field of message if that is longer than MaxCopiedBytes, and otherwise nil.
 func findLargePayload(message protocol.Message) (field *[]byte) {
@@ -27,8 +29,8 @@ func findLargePayload(message protocol.Message) (field *[]byte) {
 }
 
 // putMessagePrefix is PutMessage without the content of field, a result of findLargePayload, which it returns.
-func putMessagePrefix(w *wire.Writer, message protocol.Message, field *[]byte) (payload []byte) {
-	putHeader(w, message)
+func putMessagePrefix(w *wire.Writer, message protocol.Message, address protocol.Address, field *[]byte) (payload []byte) {
+	putHeader(w, message.GetKind(), address)
 	w.PutByte(0)
 	start := len(w.Data)
 	if field == nil {
@@ -50,28 +52,26 @@ func putMessagePrefix(w *wire.Writer, message protocol.Message, field *[]byte) (
 }
 
 // GetMessage reads the next message of a frame's body, without decoding its fields.
-func GetMessage(r *wire.Reader) (address Address, kind protocol.MessageKind, fields []byte) {
+func GetMessage(r *wire.Reader) (address protocol.Address, kind protocol.MessageKind, fields []byte) {
 	header := r.GetByte()
-	address.Receivers, kind = Receivers(header)&allReceivers, getKind(header)
+	address.Receivers, kind = protocol.Receivers(header)&protocol.AllReceivers, getKind(header)
 	if address.Receivers == 0 && kind != protocol.MessageRaft {
-		address.target = r.GetUint32()
+		address.Target = r.GetUint32()
 	}
 	return address, kind, r.GetBytes()
 }
 
-func putHeader(w *wire.Writer, message protocol.Message) {
-	kind := message.GetKind()
+func putHeader(w *wire.Writer, kind protocol.MessageKind, address protocol.Address) {
 	if kind == protocol.MessageRaft {
 		w.PutByte(byte(kind))
 		return
 	}
-	address := getAddress(message)
 	w.PutByte(byte(address.Receivers) | byte(kind))
 	if address.Receivers == 0 {
-		w.PutUint32(address.target)
+		w.PutUint32(address.Target)
 	}
 }
 
 func getKind(header byte) protocol.MessageKind {
-	return protocol.MessageKind(header &^ byte(allReceivers))
+	return protocol.MessageKind(header &^ byte(protocol.AllReceivers))
 }

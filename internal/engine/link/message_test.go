@@ -17,7 +17,7 @@ func TestMessageOfAnyLengthRoundTripsAndRefusesTruncation(t *testing.T) {
 		r := wire.Reader{Data: w.Data}
 		address, kind, fields := link.GetMessage(&r)
 		var decoded protocol.Raft
-		if decoded.Decode(&wire.Reader{Data: fields}); (address != link.Address{}) || kind != protocol.MessageRaft || !bytes.Equal(decoded.Payload, payload) || r.HasMore() {
+		if decoded.Decode(&wire.Reader{Data: fields}); (address != protocol.Address{}) || kind != protocol.MessageRaft || !bytes.Equal(decoded.Payload, payload) || r.HasMore() {
 			t.Errorf("length %d: address=%v kind=%d, and the payload has %d bytes", length, address, kind, len(decoded.Payload))
 		}
 		r = wire.Reader{Data: w.Data[:len(w.Data)-1]}

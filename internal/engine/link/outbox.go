@@ -25,12 +25,12 @@ type PeerState struct {
 // envelope addresses the bytes of Output.data up to end. With no bytes it asks for a connection.
 type envelope struct {
 	peer  ident.NodeID
-	hints pacingHints
+	hints protocol.PacingHints
 	// hasPayload reports that the message ends with the next element of Output.payloads.
 	hasPayload  bool
 	incarnation Incarnation
 	end         int
-	stream      streamID
+	stream      protocol.StreamID
 	expiry      clock.Timestamp
 }
 
@@ -111,10 +111,10 @@ func (o *Outbox) getPeerState(peer ident.NodeID) PeerState {
 // process are delivered at most once and, but for a bulk message, in order. They may be lost.
 func (o *Outbox) Send(to ident.NodeID, message protocol.Message) {
 	state := o.getPeerState(to)
-	payload := putMessagePrefix(&o.data, message, findLargePayload(message))
-	stream, expiry := getStream(message)
-	o.envelopes = append(o.envelopes, envelope{peer: to, stream: stream, expiry: expiry,
-		hints: getPacingHints(message), hasPayload: payload != nil, incarnation: state.Incarnation, end: len(o.data.Data)})
+	routing := message.GetRouting()
+	payload := putMessagePrefix(&o.data, message, routing.Address, findLargePayload(message))
+	o.envelopes = append(o.envelopes, envelope{peer: to, stream: routing.Stream, expiry: routing.Expiry,
+		hints: routing.Hints, hasPayload: payload != nil, incarnation: state.Incarnation, end: len(o.data.Data)})
 	if payload != nil {
 		o.payloads = append(o.payloads, payload)
 		state.BacklogBytes += len(payload)

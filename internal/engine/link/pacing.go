@@ -14,47 +14,13 @@ const (
 	expeditedFrameInterval, expeditedFrameBurst = 2500 * time.Microsecond, 16
 )
 
-// pacingHints say how a message affects the time at which frames leave (journal/batching.md).
-type pacingHints uint8
-
-const (
-	// hintCommitted marks a reply that waited for a log entry. All replies of one entry appear together.
-	hintCommitted pacingHints = 1 << iota
-	// hintNested marks a message of a chain of calls, which is the slowest part of its transaction.
-	hintNested
-	// hintForwarded marks a client's request or response, which has no slack although its peer is near.
-	hintForwarded
-)
-
-func getPacingHints(message protocol.Message) (hints pacingHints) {
-	switch m := message.(type) {
-	case *protocol.Call:
-		if len(m.Ancestors) > 0 {
-			hints = hintNested
-		}
-	case *protocol.Forward, *protocol.ForwardResult:
-		hints = hintForwarded
-	case *protocol.Reply:
-		if len(m.Participants) > 1 {
-			return hintNested
-		}
-		if len(m.Participants) == 1 {
-			hints = hintCommitted
-		}
-		if m.Activity.Path.GetDepth() > 1 {
-			hints |= hintNested
-		}
-	}
-	return hints
-}
-
-func (s *Set) applyPacingHints(l *link, hints pacingHints) {
+func (s *Set) applyPacingHints(l *link, hints protocol.PacingHints) {
 	now := s.config.Clock.GetElapsed()
-	if hints&hintCommitted != 0 {
+	if hints&protocol.HintCommitted != 0 {
 		s.committedAt, s.hasNewCommit = now, true
 	}
-	l.hasForwarded = l.hasForwarded || hints&hintForwarded != 0
-	if hints&hintNested != 0 && !l.isUrgent && s.expeditedPacer.GetBurstDelay(now, expeditedFrameInterval, expeditedFrameBurst) == 0 {
+	l.hasForwarded = l.hasForwarded || hints&protocol.HintForwarded != 0
+	if hints&protocol.HintNested != 0 && !l.isUrgent && s.expeditedPacer.GetBurstDelay(now, expeditedFrameInterval, expeditedFrameBurst) == 0 {
 		s.expeditedPacer.RecordBurst(now, expeditedFrameInterval, expeditedFrameBurst)
 		l.isUrgent = true
 	}
