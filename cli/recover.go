@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/container"
 )
 
 const (
@@ -36,7 +35,7 @@ func newRecoverCommand() *cobra.Command {
 	flags.BoolVar(&request.AcceptLoss, "accept-loss", false, "carry out the plan even if it may lose commits")
 	flags.StringSliceVar(&request.AcceptEmpty, "accept-empty", nil,
 		"with --accept-loss, the `groups` that may start again without any of their data")
-	flags.StringVar(&request.From, "from", "", "if status lists disputed replicas, keep the side of this `node`")
+	flags.StringSliceVar(&request.From, "from", nil, "if status lists disputed replicas, the `nodes` of the side to keep")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
@@ -60,7 +59,8 @@ func waitForService(ctx context.Context, client *admin.Client, lost []string) er
 	for {
 		status, err := client.GetClusterStatus(ctx)
 		if err != nil {
-			return fmt.Errorf("the plan is applied, but not every group is known to serve; see status: %w", err)
+			return fmt.Errorf("the plan is applied and needs no further command, but not every group is known to "+
+				"serve yet; see status: %w", err)
 		}
 		if len(admin.ListWaitingGroups(status, lost)) == 0 {
 			return nil
@@ -75,7 +75,8 @@ func formatRecovery(plan *adminv1.RecoverResponse) string {
 	}
 	rows := [][]any{{"GROUP", "SOURCE", "SECOND VOTER", "SET ASIDE ON", "LOSS"}}
 	for _, group := range plan.Groups {
-		rows = append(rows, []any{group.Group, group.Node, group.SecondNode, strings.Join(group.SetAsideNodes, ","), describeGroupLoss(group)})
+		setAsideNodes := cmp.Or(strings.Join(group.SetAsideNodes, ","), "-")
+		rows = append(rows, []any{group.Group, group.Node, group.SecondNode, setAsideNodes, describeGroupLoss(group)})
 	}
 	table := "No group changes its members.\n"
 	if len(plan.Groups) > 0 {
@@ -119,27 +120,5 @@ func describeGroupLoss(group *adminv1.GroupRecovery) string {
 		return "every replica is damaged, so records of any age may be absent or have earlier values"
 	default:
 		return admin.DescribeLoss(group.LogTime, group.Loss)
-	}
-}
-
-// fetchRecoveryAdvice returns the command that continues the groups which wait in status, or "" if none needs one.
-func fetchRecoveryAdvice(ctx context.Context, client *admin.Client, status *adminv1.ClusterStatus) string {
-	hasJoined := func(node *adminv1.NodeStatus) bool { return node.Instance != "" }
-	if len(admin.ListWaitingGroups(status, nil)) == 0 || !slices.ContainsFunc(status.Nodes, hasJoined) {
-		return ""
-	}
-	lost, command := container.ConvertSlice(status.UnreachableNodes, (*adminv1.UnreachableNode).GetName), "fencetx recover"
-	if len(lost) > 0 {
-		command += " --lost " + strings.Join(lost, ",")
-	}
-	switch plan, err := client.Recover(ctx, &adminv1.RecoverRequest{Lost: lost}); {
-	case err != nil:
-		return fmt.Sprintf("`%s` has no plan for the waiting groups: %v", command, err)
-	case plan.Generation == "":
-		return ""
-	case plan.MayLoseCommits:
-		return fmt.Sprintf("`%s %s` continues the waiting groups, and may lose commits", command, formatAcceptanceFlags(plan))
-	default:
-		return fmt.Sprintf("`%s --apply` continues the waiting groups, and loses no commit", command)
 	}
 }

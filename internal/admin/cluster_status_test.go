@@ -49,10 +49,11 @@ func gatherFromFakes(t *testing.T, statuses ...*adminv1.NodeStatus) *adminv1.Clu
 
 func newLeaderStatus(number uint32) *adminv1.NodeStatus {
 	name := fmt.Sprint("n", number)
-	return &adminv1.NodeStatus{Name: name, ClusterId: "test", IsReady: true, Counters: &adminv1.Counters{Commits: 10}, Replicas: []*adminv1.ReplicaStatus{
-		{GroupId: 2*number - 1, Leader: name, Term: 5, IsRecovered: true},
-		{GroupId: 2 * number, Leader: name, Term: 5, IsRecovered: true},
-	}}
+	return &adminv1.NodeStatus{Name: name, ClusterId: "test", Instance: "1", IsReady: true,
+		Counters: &adminv1.Counters{Commits: 10}, Replicas: []*adminv1.ReplicaStatus{
+			{GroupId: 2*number - 1, Leader: name, Term: 5, IsRecovered: true},
+			{GroupId: 2 * number, Leader: name, Term: 5, IsRecovered: true},
+		}}
 }
 
 func TestGatherSumsAHealthyCluster(t *testing.T) {

@@ -48,6 +48,16 @@ func ListWaitingGroups(status *adminv1.ClusterStatus, excludedNodes []string) []
 	return slices.DeleteFunc(slices.Compact(groups), func(group string) bool { return isServing[group] && !isDisputed[group] })
 }
 
+// ListDisputedGroups returns the groups that a recovery below cluster version 8 has continued without node's replica.
+func ListDisputedGroups(node *adminv1.NodeStatus) (groups []string) {
+	for _, replica := range node.Replicas {
+		if replica.Role == roleDisputed {
+			groups = append(groups, replica.Group)
+		}
+	}
+	return groups
+}
+
 // DescribeLoss says which commits a log that ends at logTime lacks, according to evidence. Either may be nil.
 func DescribeLoss(logTime *timestamppb.Timestamp, evidence *adminv1.LossEvidence) string {
 	commits := "all commits"
@@ -84,11 +94,11 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 			bySubject[""] = fmt.Sprintf("the restore of backup %s is unfinished, so applications are refused; repeat it unless it is running",
 				node.UnfinishedRestore)
 		}
+		if groups := ListDisputedGroups(node); len(groups) > 0 {
+			problems = append(problems, fmt.Sprintf("node %s has disputed replicas, whose groups were recovered on other "+
+				"nodes and may lack their commits: %s", node.Name, strings.Join(groups, ", ")))
+		}
 		for _, replica := range node.Replicas {
-			if replica.Role == roleDisputed {
-				bySubject[replica.Group+" "+node.Name] = fmt.Sprintf("the replica of %s on %s is disputed: the group was recovered without it, "+
-					"and it may have other commits; the recover command sets it aside, or keeps it with --from %[2]s", replica.Group, node.Name)
-			}
 			if replica.Loss != nil && replica.Role != roleLearner && replica.Role != roleDisputed {
 				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
 					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))

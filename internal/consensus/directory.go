@@ -15,7 +15,7 @@ import (
 // The store key of a directory entry is directoryKeyPrefix and the group, in 4 big-endian bytes. Its value is
 // directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown.
 // The entry of a disputed replica has the replica's own descriptor there, and continues with an unused integer, the
-// group's descriptor and the negation of isSuperseded.
+// group's descriptor and an unused flag.
 const (
 	directoryKeyPrefix = 'd'
 	directoryVersion   = 1
@@ -47,8 +47,6 @@ type directoryEntry struct {
 	confirmation        confirmation
 	// disputed is nil unless the replica belongs to another Generation than descriptor. It is the replica's own descriptor.
 	disputed *topology.Descriptor
-	// isSuperseded reports a stored disputed replica that a forced recovery has already given up.
-	isSuperseded bool
 	// wasStored reports that the entry was read from the store, and readError is the damage that prevented that.
 	wasStored bool
 	readError error
@@ -72,7 +70,7 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 	if e.disputed != nil {
 		w.PutInt(0)
 		topology.PutDescriptor(&w, &e.descriptor)
-		w.PutBool(!e.isSuperseded)
+		w.PutBool(true)
 	}
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
@@ -91,7 +89,8 @@ func (e *directoryEntry) decodeValue(value []byte) error {
 	}
 	if r.HasMore() {
 		e.disputed = new(stored)
-		stored, e.isSuperseded = topology.GetDescriptor(r), !r.GetBool()
+		stored = topology.GetDescriptor(r)
+		r.GetBool()
 	}
 	if r.Err == nil && stored.GetVersion() > e.descriptor.GetVersion() {
 		e.descriptor = stored
@@ -262,7 +261,7 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
 	e.hasReplica = false
-	e.damage, e.isGenerationUnknown, e.disputed, e.isSuperseded = replicaDamage{}, false, nil, false
+	e.damage, e.isGenerationUnknown, e.disputed = replicaDamage{}, false, nil
 	h.saveEntry(e, GetKeyRange(e.id))
 	h.deletionTicket = e.ticket
 }

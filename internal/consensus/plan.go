@@ -20,10 +20,6 @@ type PlannedGroup struct {
 // applyPlan runs whenever e is loaded, before the replica sends or receives a message. The plan is durable, so a
 // restart repeats the steps that a crash has interrupted.
 func (h *Host) applyPlan(e *directoryEntry) {
-	if e.isSuperseded {
-		h.setAsideReplica(e)
-		h.markUnsettled(e)
-	}
 	planned, isPlanned := h.config.Plan[e.id]
 	if !isPlanned || planned.Descriptor.GetVersion() <= e.descriptor.GetVersion() {
 		return

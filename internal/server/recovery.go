@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -38,13 +39,6 @@ func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1
 
 func parseRecoverRequest(layout *topology.Topology, message *adminv1.RecoverRequest) (recovery.Request, error) {
 	request := recovery.Request{AcceptsLoss: message.AcceptLoss, AllowsApply: message.Apply}
-	for _, name := range message.Lost {
-		node, err := layout.FindMember(name)
-		if err != nil {
-			return request, err
-		}
-		request.Lost = append(request.Lost, node.ID)
-	}
 	for _, name := range message.AcceptEmpty {
 		group := layout.FindGroup(name)
 		if group == nil {
@@ -52,14 +46,21 @@ func parseRecoverRequest(layout *topology.Topology, message *adminv1.RecoverRequ
 		}
 		request.EmptyGroups = append(request.EmptyGroups, group.ID)
 	}
-	if message.From != "" {
-		node, err := layout.FindMember(message.From)
+	var lostErr, fromErr error
+	request.Lost, lostErr = findMemberIDs(layout, message.Lost)
+	request.Preferred, fromErr = findMemberIDs(layout, message.From)
+	return request, cmp.Or(lostErr, fromErr)
+}
+
+func findMemberIDs(layout *topology.Topology, names []string) (ids []ident.NodeID, err error) {
+	for _, name := range names {
+		node, err := layout.FindMember(name)
 		if err != nil {
-			return request, err
+			return nil, err
 		}
-		request.Preferred = node.ID
+		ids = append(ids, node.ID)
 	}
-	return request, nil
+	return ids, nil
 }
 
 // broadcastRecoveryStep is a recovery.Broadcast.

@@ -134,6 +134,8 @@ func TestGroupWithoutAnIntactReplicaWaitsForTheOperator(t *testing.T) {
 
 	stdout, _ := runCommand(t, 0, "recover", "--accept-loss", "--url", url)
 	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "records of any age")
+	c.waitForStatusText(0, "has set aside a replica of site-02/shard-1")
+	c.discardData(0, 1, 2)
 	c.waitUntilHealthy(0)
 	c.waitForDigests()
 }

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,7 +59,7 @@ func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	checkNoError(t, os.CopyFS(earlierDirectory, os.DirFS(c.Nodes[1].DataDirectory)))
 	c.recreateCluster()
 	loadInventory(t, c.Nodes[0].URL, c.GetSites())
-	c.bookSites(0, "earlier")
+	committed := c.bookSites(0, "earlier")
 	c.waitForEqualLogs()
 	c.waitForDurableLogs()
 	c.killNodes(0, 1, 2)
@@ -66,6 +67,12 @@ func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	checkNoError(t, os.CopyFS(c.Nodes[1].DataDirectory, os.DirFS(earlierDirectory)))
 	checkNoError(t, c.Restart(1))
 	c.waitForStatusText(1, "Without a leader")
-	c.recoverWithout(0, 1, 2)
-	c.bookSites(0, "later")
+	checkNoError(t, c.Restart(0))
+	c.waitForStatusText(0, "belong to different instances")
+	// The node of the other instance cannot be the second voter.
+	runCommand(t, 2, "recover", "--accept-loss", "--lost", c.formatNames(2), "--url", c.Nodes[0].URL)
+	checkNoError(t, errors.Join(c.Wipe(2), c.Restart(2)))
+	c.waitForStatusText(0, "3 of 3 reachable")
+	runCommand(t, 0, "recover", "--accept-loss", "--lost", c.formatNames(1), "--url", c.Nodes[0].URL)
+	c.checkInventory(0, append(committed, c.bookSites(0, "later")...))
 }

@@ -38,22 +38,19 @@ func (c *testCluster) copyDirectory(index int) (rollBack func()) {
 	}
 }
 
+// wipeNodes restarts the nodes at indexes with empty data directories, and does not wait for them.
 func (c *testCluster) wipeNodes(indexes ...int) {
-	c.killNodes(indexes...)
 	for _, index := range indexes {
 		checkNoError(c.t, c.Wipe(index))
 	}
-	c.restartNodes(indexes...)
-}
-
-// recreateCluster empties every node, and runs `bootstrap`.
-func (c *testCluster) recreateCluster() {
-	for index := range c.Nodes {
-		checkNoError(c.t, c.Wipe(index))
-	}
-	for index := range c.Nodes {
+	for _, index := range indexes {
 		checkNoError(c.t, c.Restart(index))
 	}
+}
+
+// recreateCluster empties the three nodes, and runs `bootstrap`.
+func (c *testCluster) recreateCluster() {
+	c.wipeNodes(0, 1, 2)
 	runCommand(c.t, 0, "bootstrap", "--url", c.Nodes[0].URL)
 	c.restartNodes()
 }
@@ -152,11 +149,14 @@ func TestGroupWithoutDataNeedsAcceptedLoss(t *testing.T) {
 	// The replies give the fourth node evidence. Without traffic, its first mark can take 500 ms.
 	c.checkInventory(3, nil)
 	c.wipeNodes(0, 1, 2)
-	c.waitForStatusText(3, "`fencetx recover --accept-loss` continues the waiting groups, and may lose commits")
+	const emptyGroups = "site-02/shard-1,site-02/coordinator-1"
+	c.waitForStatusText(3, "`fencetx recover --accept-loss --accept-empty "+emptyGroups+"` continues the waiting groups")
 	runCommand(t, 2, "recover", "--lost", "unknown-node", "--url", url)
 	stdout, _ := runCommand(t, 1, "recover", "--apply", "--url", url)
 	checkContains(t, stdout, "site-02/shard-1", "no remaining node has data of the group", "Nothing was changed")
-	runCommand(t, 0, "recover", "--accept-loss", "--url", url)
+	_, stderr := runCommand(t, 1, "recover", "--accept-loss", "--url", url)
+	checkContains(t, stderr, "--accept-empty "+emptyGroups)
+	runCommand(t, 0, "recover", "--accept-loss", "--accept-empty", emptyGroups, "--url", url)
 	loadInventory(t, url, c.GetSites())
 	c.checkInventory(3, c.bookSites(3, "later"))
 }

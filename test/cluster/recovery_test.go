@@ -109,7 +109,7 @@ func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 	for index := range c.Nodes {
 		c.waitUntilStopped(index)
 	}
-	runCommand(t, 0, "recover", "--apply", "--lost", c.formatNames(2, 3), "--url", c.Nodes[0].URL)
+	runCommand(t, 0, "recover", "--accept-loss", "--lost", c.formatNames(2, 3), "--url", c.Nodes[0].URL)
 	c.discardData(2, 3, 0, 1)
 	c.waitUntilHealthy(0)
 	c.checkInventory(2, committed)

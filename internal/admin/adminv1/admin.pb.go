@@ -2793,7 +2793,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xfe\f\n" +
+	"waitingFor\"\x86\r\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2843,7 +2843,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
 	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12\"\n" +
 	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12(\n" +
-	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaultsJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x04\b@\x10A\"v\n" +
+	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaultsJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x06\b\xb4\x01\x10\xb5\x01J\x04\b@\x10A\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -2853,7 +2853,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xad\b\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xbf\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -2888,7 +2888,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15is_checkpoint_damaged\x18G \x01(\bR\x13isCheckpointDamaged\x12!\n" +
 	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
 	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
-	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputed\"\x92\x02\n" +
+	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputedJ\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +

@@ -30,8 +30,8 @@ type RecoverRequest struct {
 	AcceptLoss bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// Carry out the plan if it loses no commit.
 	Apply bool `protobuf:"varint,3,opt,name=apply,proto3" json:"apply,omitempty"`
-	// If the replicas of a group have different generations, keep the generation on this node.
-	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// If the replicas of a group have different generations, keep the generation on these nodes.
+	From []string `protobuf:"bytes,4,rep,name=from,proto3" json:"from,omitempty"`
 	// The names of the groups that the plan may start again without data. It also needs accept_loss.
 	AcceptEmpty   []string `protobuf:"bytes,5,rep,name=accept_empty,json=acceptEmpty,proto3" json:"accept_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -89,11 +89,11 @@ func (x *RecoverRequest) GetApply() bool {
 	return false
 }
 
-func (x *RecoverRequest) GetFrom() string {
+func (x *RecoverRequest) GetFrom() []string {
 	if x != nil {
 		return x.From
 	}
-	return ""
+	return nil
 }
 
 func (x *RecoverRequest) GetAcceptEmpty() []string {
@@ -456,7 +456,7 @@ const file_fencetx_admin_v1_recovery_proto_rawDesc = "" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x14\n" +
 	"\x05apply\x18\x03 \x01(\bR\x05apply\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\tR\x04from\x12!\n" +
+	"\x04from\x18\x04 \x03(\tR\x04from\x12!\n" +
 	"\faccept_empty\x18\x05 \x03(\tR\vacceptEmpty\"\xb3\x01\n" +
 	"\x0fRecoverResponse\x12\x1e\n" +
 	"\n" +

@@ -30,7 +30,7 @@ type groupView struct {
 	maxTerm  uint64
 }
 
-func newGroupView(id ident.GroupID, initial topology.Descriptor, reports []Report, preferred ident.NodeID) *groupView {
+func newGroupView(id ident.GroupID, initial topology.Descriptor, reports []Report, preferred []ident.NodeID) *groupView {
 	v := &groupView{id: id, survivors: listNodes(reports), newest: initial}
 	for _, report := range reports {
 		if int(id) <= len(report.Groups) {
@@ -56,14 +56,11 @@ func (v *groupView) addReport(node ident.NodeID, report GroupReport) {
 
 // sortReplicas compares the entries of leaders that served before the logs' ends, because the entries of other leaders
 // make a log longer and add no commit. Logs of different generations are not comparable.
-func (v *groupView) sortReplicas(preferred ident.NodeID) {
-	isPreferred := map[uint64]bool{}
-	for _, r := range v.replicas {
-		isPreferred[r.Generation] = isPreferred[r.Generation] || r.node == preferred && r.HasData
-	}
+func (v *groupView) sortReplicas(preferred []ident.NodeID) {
+	chosen := v.listGenerations(preferred)
 	slices.SortStableFunc(v.replicas, func(right, left locatedReplica) int {
 		return cmp.Or(compareBools(left.HasData, right.HasData),
-			compareBools(isPreferred[left.Generation], isPreferred[right.Generation]),
+			compareBools(slices.Contains(chosen, left.Generation), slices.Contains(chosen, right.Generation)),
 			cmp.Compare(left.Generation, right.Generation),
 			compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged),
 			progress.CompareMarks(left.GetLastMark(), right.GetLastMark()),

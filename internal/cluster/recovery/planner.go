@@ -27,6 +27,9 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 	hosts := newHostSelector(layout, reports)
 	for _, group := range layout.Groups {
 		view := newGroupView(group.ID, group.Initial, reports, request.Preferred)
+		if err := view.checkChoice(layout, request.Preferred); err != nil {
+			return nil, err
+		}
 		if view.needsRecovery() {
 			plan.Groups = append(plan.Groups, view.planGroup(hosts))
 		}

@@ -18,8 +18,8 @@ var ErrInterrupted = errors.New("the recovery is unfinished, and its nodes do no
 type Request struct {
 	// Lost has the nodes without which the cluster continues.
 	Lost []ident.NodeID
-	// Preferred, unless 0, selects this node's side of each group whose replicas have different generations.
-	Preferred ident.NodeID
+	// Preferred has the nodes of the side to keep, for each group whose replicas have different generations.
+	Preferred []ident.NodeID
 	// AcceptsLoss allows a plan that may lose commits, and AllowsApply only one that loses none.
 	AcceptsLoss, AllowsApply bool
 	// EmptyGroups has the groups that a plan may start again without data.

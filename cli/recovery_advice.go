@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/container"
+)
+
+// recoveryPlanner is the part of admin.Client that previews a recovery.
+type recoveryPlanner interface {
+	Recover(context.Context, *adminv1.RecoverRequest) (*adminv1.RecoverResponse, error)
+}
+
+// fetchRecoveryAdvice returns the command that continues the groups which wait in status, or "" if none needs one.
+func fetchRecoveryAdvice(ctx context.Context, planner recoveryPlanner, status *adminv1.ClusterStatus) string {
+	hasJoined := func(node *adminv1.NodeStatus) bool { return node.Instance != "" }
+	if len(admin.ListWaitingGroups(status, nil)) == 0 || !slices.ContainsFunc(status.Nodes, hasJoined) {
+		return ""
+	}
+	silent := container.ConvertSlice(status.UnreachableNodes, (*adminv1.UnreachableNode).GetName)
+	lost, command, condition := slices.Concat(silent, listSupersededNodes(status)), "fencetx recover", ""
+	if len(lost) > 0 {
+		command += " --lost " + strings.Join(lost, ",")
+	}
+	if len(silent) > 0 {
+		condition = "first start " + strings.Join(silent, ", ") + ", which loses nothing; if you cannot, "
+	}
+	hasDispute := func(node *adminv1.NodeStatus) bool { return len(admin.ListDisputedGroups(node)) > 0 }
+	switch plan, err := planner.Recover(ctx, &adminv1.RecoverRequest{Lost: lost}); {
+	case err != nil && slices.ContainsFunc(status.Nodes, hasDispute):
+		return fmt.Sprintf("%s`%s --from NODE,... --accept-loss` continues the waiting groups, and may lose commits: %v",
+			condition, command, err)
+	case err != nil:
+		return fmt.Sprintf("%s`%s` needs a further step: %v", condition, command, err)
+	case plan.Generation == "":
+		return ""
+	case plan.MayLoseCommits:
+		return fmt.Sprintf("%s`%s %s` continues the waiting groups, and may lose commits",
+			condition, command, formatAcceptanceFlags(plan))
+	default:
+		return fmt.Sprintf("%s`%s --apply` continues the waiting groups, and loses no commit", condition, command)
+	}
+}
+
+// listSupersededNodes returns the stopped nodes whose generation has a lower counter than that of another node.
+func listSupersededNodes(status *adminv1.ClusterStatus) (names []string) {
+	var maxCounter uint64
+	for _, node := range status.Nodes {
+		maxCounter = max(maxCounter, node.Directory.GetGenerationCounter())
+	}
+	for _, node := range status.Nodes {
+		if node.Directory.GetPhase() == "stopped" && node.Directory.GetGenerationCounter() < maxCounter {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
