@@ -16,7 +16,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/archivefile"
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -117,7 +117,7 @@ func (rules retentionRules) raiseFloor(ctx context.Context, tx *Tx, request *rpc
 		return response, nil
 	}
 	partitions := map[ident.GroupID][]int{}
-	for partition := range topology.PartitionCount {
+	for partition := range shardmap.PartitionCount {
 		shard := tx.layout.LocateKey("", idfloor.GetKey(partition).Name)
 		partitions[shard] = append(partitions[shard], partition)
 	}

@@ -30,7 +30,7 @@ func (e *Engine) addDataStatus(status *Status) {
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
 	status.IsTopologyConfirmed = e.progress.IsTopologyConfirmed()
 	if !status.Instance.IsValid() {
-		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.listInstancePeers())
+		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.peers.ListInstancePeers())
 	}
 	for _, m := range e.machines {
 		replica := e.progress.GetStatus(m.group)

@@ -26,6 +26,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/peers"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -39,8 +40,6 @@ const (
 	maxAdvanceInterval = 10 * time.Millisecond
 	// maintenanceInterval separates the comparisons of the clock with its peers.
 	maintenanceInterval = 100 * time.Millisecond
-	// maxEagerPeers is the cluster size up to which a node connects to all peers before it needs them.
-	maxEagerPeers = 128
 	// overlayInterval separates the frames to each overlay peer. A clock comparison uses those of the last second.
 	overlayInterval = 500 * time.Millisecond
 )
@@ -137,7 +136,7 @@ type Engine struct {
 	advancedAt        time.Duration
 	maintenanceTicker timer.Ticker
 	overlayTicker     timer.Ticker
-	overlayPeers      []ident.NodeID
+	peers             peers.Selection
 	isClosed          bool
 	err               error
 

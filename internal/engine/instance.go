@@ -1,29 +1,9 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
-
-// listInstancePeers returns the nodes that a node without an instance ID asks for theirs.
-func (e *Engine) listInstancePeers() (peers []ident.NodeID) {
-	if len(e.topology.Nodes) <= maxEagerPeers {
-		for _, node := range e.topology.Nodes {
-			peers = append(peers, node.ID)
-		}
-	} else {
-		peers = slices.Clone(e.overlayPeers)
-		for _, group := range e.topology.ListHostedGroups(e.self) {
-			peers = append(peers, group.Replicas...)
-		}
-	}
-	slices.Sort(peers)
-	return slices.DeleteFunc(slices.Compact(peers), func(node ident.NodeID) bool {
-		return node == e.self || e.topology.GetNode(node).IsRemoved
-	})
-}
 
 // handleInstance is link.Config.OnInstance.
 func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
@@ -37,7 +17,7 @@ func (e *Engine) handleInstance(peer ident.NodeID, id instance.ID) {
 
 // resolveInstance requires that the node has no instance ID. It joins an instance that a bootstrap has created.
 func (e *Engine) resolveInstance() {
-	peers := e.listInstancePeers()
+	peers := e.peers.ListInstancePeers()
 	for _, peer := range peers {
 		e.links.Connect(peer)
 	}

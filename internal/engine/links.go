@@ -51,7 +51,7 @@ func (e *Engine) initLinks(config *Config, state generation.State) {
 
 // maintainLinks opens the links that the node keeps without traffic, and sends the periodic frames of the overlay.
 func (e *Engine) maintainLinks() {
-	if len(e.topology.Nodes) <= maxEagerPeers {
+	if e.peers.IsFullMesh() {
 		for _, node := range e.topology.Nodes {
 			if !node.IsRemoved {
 				e.links.Connect(node.ID)
@@ -60,7 +60,7 @@ func (e *Engine) maintainLinks() {
 	}
 	// With several nodes a site, heartbeats alone divide an idle cluster into parts that share no clock and no topology.
 	if len(e.topology.Nodes) > len(e.topology.Sites) && e.overlayTicker.Fire(e.clock.GetElapsed(), overlayInterval) {
-		for _, peer := range e.overlayPeers {
+		for _, peer := range e.peers.GetOverlayPeers() {
 			e.links.SendHello(peer)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/engine/peers"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 )
 
@@ -12,7 +13,7 @@ func (e *Engine) initProgress(config *Config, state generation.State, plan *reco
 	e.progress = progress.NewTracker(progress.Config{
 		Self:            config.Self,
 		Topology:        config.Topology,
-		MaxWitnessCount: maxEagerPeers,
+		MaxWitnessCount: peers.MaxFullMeshNodes,
 		ElectionTimeout: e.settings.ElectionTimeout,
 		Clock:           e.clock,
 		Random:          rand.New(e.random),

@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
+	"github.com/galloway-freight/fencetx/internal/engine/peers"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -33,7 +34,7 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.initHealth(&config)
 	e.initLinks(&config, state)
 	e.addExecutors(&config)
-	e.overlayPeers = config.Topology.ListOverlayPeers(config.Self)
+	e.peers = peers.NewSelection(config.Topology, config.Self)
 	e.setTopology(newest)
 	if err := e.openHost(&config, durable, plan); err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -23,7 +22,7 @@ func (e *Engine) ProbePeers() {
 	now, self, previous := e.clock.GetElapsed(), e.topology.GetNode(e.self), e.probeTimes
 	e.probeTimes = make(map[ident.NodeID]time.Duration, len(previous))
 	for _, node := range e.topology.ListMembers() {
-		if self.IsRemoved || !e.isPeer(node.ID) || !e.isProbedPeer(self, e.topology.GetNode(node.ID)) {
+		if self.IsRemoved || !e.isPeer(node.ID) || !e.peers.IsProbed(node.ID) {
 			continue
 		}
 		lastHeard := e.links.GetPeerState(node.ID).LastHeard
@@ -35,12 +34,6 @@ func (e *Engine) ProbePeers() {
 			e.host.ProbeNode(node.ID)
 		}
 	}
-}
-
-// isProbedPeer bounds the connections of a large cluster. The first nodes of the sites still cover every pair of sites.
-func (e *Engine) isProbedPeer(self, peer *topology.Node) bool {
-	isFirstOfSite := func(node *topology.Node) bool { return e.topology.Sites[node.Site].Nodes[0] == node.ID }
-	return len(e.topology.Nodes) <= maxEagerPeers || slices.Contains(e.overlayPeers, peer.ID) || isFirstOfSite(self) && isFirstOfSite(peer)
 }
 
 func (e *Engine) addSilentPeers(status *Status) {

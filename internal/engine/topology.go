@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/engine/peers"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -46,18 +47,8 @@ func (e *Engine) adoptTopology(next *topology.Topology) {
 	e.storeTopology()
 }
 
-// setGossipPeers makes the node pull descriptors from every member while it is connected to all of them anyway.
 func (e *Engine) setGossipPeers() {
-	pullPeers := e.overlayPeers
-	if len(e.topology.Nodes) <= maxEagerPeers || len(pullPeers) == 0 {
-		pullPeers = nil
-		for _, node := range e.topology.ListMembers() {
-			if node.ID != e.self && len(pullPeers) < maxEagerPeers {
-				pullPeers = append(pullPeers, node.ID)
-			}
-		}
-	}
-	e.host.SetGossipPeers(e.overlayPeers, pullPeers)
+	e.host.SetGossipPeers(e.peers.GetOverlayPeers(), e.peers.ListPullPeers())
 }
 
 // storeTopology writes the version after the descriptors that it implies, from which a restart takes the node's replicas.
@@ -106,7 +97,7 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	e.router.SetTopology(next)
 	e.progress.SetTopology(next)
 	e.health.SetTopology(next)
-	e.overlayPeers = next.ListOverlayPeers(e.self)
+	e.peers = peers.NewSelection(next, e.self)
 	e.links.SetTopology(len(next.Nodes), next.Changes, !hasRaftPeer(next, e.self))
 	e.scheduleDenylisting(denylistDelay)
 	if e.onTopology != nil {

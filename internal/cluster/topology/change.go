@@ -207,8 +207,7 @@ func (t *Topology) FindMember(name string) (*Node, error) {
 }
 
 func (t *Topology) addNode(change Change) error {
-	entry, exists := t.siteEntries[change.Site]
-	siteIndex := entry.index
+	siteIndex, exists := t.siteIndexes[change.Site]
 	if !exists {
 		return fmt.Errorf("site %.64q is unknown", change.Site)
 	}
@@ -234,21 +233,22 @@ func (t *Topology) addSite(change Change) error {
 	home := len(t.Sites)
 	replicaSites := []int{home}
 	for _, name := range change.ReplicaSites {
-		entry, exists := t.siteEntries[name]
-		if !exists || slices.Contains(replicaSites, entry.index) {
+		siteIndex, exists := t.siteIndexes[name]
+		if !exists || slices.Contains(replicaSites, siteIndex) {
 			return fmt.Errorf("replica site %.64q is unknown or repeated", name)
 		}
-		if len(t.Sites[entry.index].Nodes) == 0 {
+		if len(t.Sites[siteIndex].Nodes) == 0 {
 			return fmt.Errorf("replica site %s has no node", name)
 		}
-		replicaSites = append(replicaSites, entry.index)
+		replicaSites = append(replicaSites, siteIndex)
 	}
-	t.Sites, t.siteEntries = append(t.Sites, Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteEntries)
-	t.siteEntries[change.Site] = siteEntry{index: home}
+	t.Sites, t.siteIndexes = append(t.Sites, Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteIndexes)
+	t.siteIndexes[change.Site] = home
 	if err := t.addNode(change); err != nil {
 		return err
 	}
 	t.addSiteGroups(shardCount, coordinatorCount, replicaSites)
+	t.shardMap = t.shardMap.AddSite(t.describeSiteShards(home))
 	return nil
 }
 

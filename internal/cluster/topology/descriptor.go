@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -20,9 +21,6 @@ const (
 	// maxMemberCount bounds each list of a Descriptor.
 	maxMemberCount = 16
 )
-
-// HashRange is the half-open interval [Lower, Upper) of the 32-bit hashes of a site's record names.
-type HashRange struct{ Lower, Upper uint64 }
 
 // LogPosition identifies an entry of a group's log. The zero value precedes every entry.
 type LogPosition struct{ Term, Index uint64 }
@@ -48,7 +46,7 @@ type Descriptor struct {
 	// Placement has the voters that the group converges to while these nodes answer, in order of preference.
 	Placement []ident.NodeID
 	// HashRange is empty for a coordinator.
-	HashRange HashRange
+	HashRange shardmap.HashRange
 }
 
 // NewDescriptor returns the descriptor with which a group starts on voters.
@@ -176,7 +174,7 @@ func PutDescriptor(w *wire.Writer, d *Descriptor) {
 // GetDescriptor decodes the result of PutDescriptor, and fails r unless it is valid.
 func GetDescriptor(r *wire.Reader) Descriptor {
 	d := Descriptor{Epoch: r.GetUint(), Origin: r.GetUint(), Generation: r.GetUint(), Voters: GetNodes(r), Learners: GetNodes(r),
-		Placement: GetNodes(r), HashRange: HashRange{Lower: r.GetUint(), Upper: r.GetUint()}}
+		Placement: GetNodes(r), HashRange: shardmap.HashRange{Lower: r.GetUint(), Upper: r.GetUint()}}
 	if d.Origin&replacedFlag != 0 {
 		wire.GetList(r, (*wire.Reader).GetUint)
 	}
@@ -189,12 +187,6 @@ func GetDescriptor(r *wire.Reader) Descriptor {
 		r.Fail()
 	}
 	return d
-}
-
-// getHashRange returns the hashes that LocateKey maps to the shard with the given index among shardCount.
-func getHashRange(index, shardCount int) HashRange {
-	getBound := func(index int) uint64 { return (uint64(index)<<32 + uint64(shardCount) - 1) / uint64(shardCount) }
-	return HashRange{Lower: getBound(index), Upper: getBound(index + 1)}
 }
 
 // SetInitial replaces the descriptor of epoch 0, in a topology that is still being built.

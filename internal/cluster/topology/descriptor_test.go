@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -22,7 +23,7 @@ func TestHashRangesAgreeWithLocateKey(t *testing.T) {
 	for number := range 30_000 {
 		name := fmt.Sprint(number)
 		owned := layout.FindDescriptor(layout.LocateKey(sites[number%len(sites)].Name, name)).HashRange
-		if hash := uint64(hashName(name)); hash < owned.Lower || hash >= owned.Upper {
+		if hash := shardmap.HashName(name); !owned.Contains(hash) {
 			t.Fatalf("hash %d of %q is outside the range %+v of its shard", hash, name, owned)
 		}
 	}

@@ -1,22 +1,18 @@
-// Package topology describes a cluster's sites, nodes and Raft groups, and maps keys to shards.
+// Package topology describes a cluster's sites, nodes and Raft groups.
 package topology
 
 import (
 	"cmp"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"time"
-	"unsafe"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // ReplicaCount is the number of voters of a group that is not being changed.
 const ReplicaCount = 3
-
-// PartitionCount is the number of partitions that global keys hash to. It is part of the disk format.
-const PartitionCount = 4096
 
 // MaxGroupsPerSite bounds the shards, and the coordinators, of one site.
 const MaxGroupsPerSite = 1024
@@ -97,14 +93,8 @@ type Topology struct {
 	getRoundTrip func(from, to int) time.Duration
 	// initial is nil in version 0.
 	initial     *Topology
-	siteEntries map[string]siteEntry
-	partitions  []ident.GroupID
-}
-
-type siteEntry struct {
-	index int
-	// onlyShard is 0 if the site has several. It saves LocateKey two cache misses.
-	onlyShard ident.GroupID
+	siteIndexes map[string]int
+	shardMap    shardmap.Map
 }
 
 // Build assigns IDs and places each group's replicas on its home site and the two nearest sites.
@@ -113,17 +103,17 @@ func Build(sites []SiteSpec, getRoundTrip func(from, to int) time.Duration) (*To
 	if len(sites) < ReplicaCount {
 		return nil, fmt.Errorf("site count %d is below the minimum %d", len(sites), ReplicaCount)
 	}
-	t := &Topology{getRoundTrip: getRoundTrip, siteEntries: make(map[string]siteEntry, len(sites))}
+	t := &Topology{getRoundTrip: getRoundTrip, siteIndexes: make(map[string]int, len(sites))}
 	nodeNames := map[string]bool{}
 	for index, spec := range sites {
-		if _, exists := t.siteEntries[spec.Name]; exists || spec.Name == "" {
+		if _, exists := t.siteIndexes[spec.Name]; exists || spec.Name == "" {
 			return nil, fmt.Errorf("site name %q is empty or repeated, in site %d of %d", spec.Name, index+1, len(sites))
 		}
 		if len(spec.Nodes) == 0 || spec.ShardCount < 0 || spec.CoordinatorCount < 0 {
 			return nil, fmt.Errorf("site %q has %d nodes, %d shards and %d coordinators; each count must be positive",
 				spec.Name, len(spec.Nodes), spec.ShardCount, spec.CoordinatorCount)
 		}
-		t.siteEntries[spec.Name] = siteEntry{index: index}
+		t.siteIndexes[spec.Name] = index
 		site := Site{Name: spec.Name, initialSite: index}
 		for _, name := range spec.Nodes {
 			if nodeNames[name] || name == "" {
@@ -143,18 +133,15 @@ func Build(sites []SiteSpec, getRoundTrip func(from, to int) time.Duration) (*To
 		}
 		t.Sites = append(t.Sites, site)
 	}
-	var shards []ident.GroupID
+	var siteShards []shardmap.Site
 	for index, spec := range sites {
 		t.addSiteGroups(cmp.Or(spec.ShardCount, len(spec.Nodes)), cmp.Or(spec.CoordinatorCount, len(spec.Nodes)), findNearestSites(index, len(sites), getRoundTrip))
-		shards = append(shards, t.Sites[index].Shards...)
+		siteShards = append(siteShards, t.describeSiteShards(index))
 	}
 	if len(t.Groups) > MaxGroupCount {
 		return nil, fmt.Errorf("the sites have %d shards and coordinators, above the limit %d", len(t.Groups), MaxGroupCount)
 	}
-	t.partitions = make([]ident.GroupID, PartitionCount)
-	for partition := range t.partitions {
-		t.partitions[partition] = shards[partition%len(shards)]
-	}
+	t.shardMap = shardmap.New(siteShards)
 	return t, nil
 }
 
@@ -176,9 +163,6 @@ func (t *Topology) addSiteGroups(shardCount, coordinatorCount int, replicaSites 
 	site := &t.Sites[replicaSites[0]]
 	site.Shards = t.addGroups(RoleShard, "shard", shardCount, replicaSites)
 	site.Coordinators = t.addGroups(RoleCoordinator, "coordinator", coordinatorCount, replicaSites)
-	if shardCount == 1 {
-		t.siteEntries[site.Name] = siteEntry{index: replicaSites[0], onlyShard: site.Shards[0]}
-	}
 }
 
 func (t *Topology) addGroups(role Role, roleName string, count int, replicaSites []int) []ident.GroupID {
@@ -188,7 +172,7 @@ func (t *Topology) addGroups(role Role, roleName string, count int, replicaSites
 		ids[index] = ident.GroupID(len(t.Groups) + 1)
 		group := Group{ID: ids[index], Name: fmt.Sprintf("%s/%s-%d", t.Sites[home].Name, roleName, index+1), Role: role, Site: home}
 		if role == RoleShard {
-			group.Initial.HashRange = getHashRange(index, count)
+			group.Initial.HashRange = shardmap.GetEvenRange(index, count)
 		}
 		var voters []ident.NodeID
 		for slot, site := range replicaSites {
@@ -258,36 +242,11 @@ func (t *Topology) LacksSite(name string) bool { return name != "" && t.FindSite
 
 // FindSite returns the site with the given name, or nil.
 func (t *Topology) FindSite(name string) *Site {
-	entry, exists := t.siteEntries[name]
+	index, exists := t.siteIndexes[name]
 	if !exists {
 		return nil
 	}
-	return &t.Sites[entry.index]
-}
-
-// LocateKey returns the shard that owns the record name at site. An empty site selects the global
-// partitions. The result is 0 if site is unknown.
-func (t *Topology) LocateKey(site, name string) ident.GroupID {
-	if site == "" {
-		return t.partitions[GetPartition(name)]
-	}
-	entry, exists := t.siteEntries[site]
-	if !exists || entry.onlyShard != 0 {
-		return entry.onlyShard
-	}
-	shards := t.Sites[entry.index].Shards
-	return shards[uint64(hashName(name))*uint64(len(shards))>>32]
-}
-
-// GetPartition returns the partition of a global record. One shard has all records of a partition.
-func GetPartition(name string) int { return int(hashName(name) % PartitionCount) }
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// hashName is part of the disk format: it decides which shard stores a record.
-func hashName(name string) uint32 {
-	hash := crc32.Checksum(unsafe.Slice(unsafe.StringData(name), len(name)), castagnoliTable) * 0x9e3779b1
-	return hash ^ hash>>16
+	return &t.Sites[index]
 }
 
 // GetRingRoundTrip returns the round trip between two of siteCount sites on a ring. It grows linearly

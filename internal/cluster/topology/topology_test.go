@@ -102,14 +102,6 @@ func TestLocateKeySpreadsSequentialNames(t *testing.T) {
 	}
 }
 
-// A change of the hash would move every stored record. The input has the standard CRC-32C check value.
-func TestHashNameIsStable(t *testing.T) {
-	const product = 0xe3069283 * 0x9e3779b1 & 0xffffffff
-	if actual := hashName("123456789"); actual != product^product>>16 {
-		t.Errorf("hashName returned %#x, expected %#x", actual, uint32(product^product>>16))
-	}
-}
-
 func TestGetRingRoundTrip(t *testing.T) {
 	for to, expected := range []time.Duration{0, 10, 20, 30, 20, 10} {
 		if forward, back := GetRingRoundTrip(0, to, 6, 10, 30), GetRingRoundTrip(to, 0, 6, 10, 30); forward != expected || back != expected {

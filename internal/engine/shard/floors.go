@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -12,7 +12,7 @@ import (
 //
 // The applied floors protect a freed ID. A transaction that deletes an ID's record has read the floor under a lock, and this
 // shard votes for it only after it has applied that lock's entry, which follows the floor's.
-type floorCache [topology.PartitionCount]*idfloor.Floors
+type floorCache [shardmap.PartitionCount]*idfloor.Floors
 
 // isExpired reports whether key is an ID below its floor, whose record must not be created (rule N6).
 func (l *Leader) isExpired(key protocol.Key) bool {

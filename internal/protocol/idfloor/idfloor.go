@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -85,15 +85,15 @@ func ParseKey(key protocol.Key) (_ ID, hasEpoch bool) {
 	if !hasEpoch {
 		return ID{}, false
 	}
-	return ID{Prefix: protocol.Key{Space: key.Space, Name: key.Name[:start]}, Epoch: epoch, Partition: topology.GetPartition(key.Name)}, true
+	return ID{Prefix: protocol.Key{Space: key.Space, Name: key.Name[:start]}, Epoch: epoch, Partition: shardmap.GetPartition(key.Name)}, true
 }
 
 // getNames returns, for each partition, the lowest decimal number that hashes to it. That is part of the disk format.
 var getNames = sync.OnceValue(func() []string {
-	names := make([]string, topology.PartitionCount)
+	names := make([]string, shardmap.PartitionCount)
 	for number, missingCount := 0, len(names); missingCount > 0; number++ {
 		name := strconv.Itoa(number)
-		if partition := topology.GetPartition(name); names[partition] == "" {
+		if partition := shardmap.GetPartition(name); names[partition] == "" {
 			names[partition] = name
 			missingCount--
 		}

@@ -3,7 +3,7 @@ package idfloor
 import (
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -22,8 +22,8 @@ func TestParseEpoch(t *testing.T) {
 }
 
 func TestFloorLeavesItsPartition(t *testing.T) {
-	for partition := range topology.PartitionCount {
-		if key := GetKey(partition); topology.GetPartition(key.GetHashedName()) != partition || key.Space.BelongsToSite() {
+	for partition := range shardmap.PartitionCount {
+		if key := GetKey(partition); shardmap.GetPartition(key.GetHashedName()) != partition || key.Space.BelongsToSite() {
 			t.Fatalf("the floor of partition %d has the key %v, which is placed elsewhere", partition, key)
 		}
 	}
