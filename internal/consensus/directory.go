@@ -15,7 +15,7 @@ import (
 // The store key of a directory entry is directoryKeyPrefix and the group, in 4 big-endian bytes. Its value is
 // directoryVersion, hasReplica, the descriptor, the two reasons of damage and isGenerationUnknown.
 // The entry of a disputed replica has the replica's own descriptor there, and continues with an unused integer, the
-// group's descriptor and an unused flag.
+// group's descriptor and an unused flag. From cluster version 8, isSetAsideDue follows.
 const (
 	directoryKeyPrefix = 'd'
 	directoryVersion   = 1
@@ -47,6 +47,8 @@ type directoryEntry struct {
 	confirmation        confirmation
 	// disputed is nil unless the replica belongs to another Generation than descriptor. It is the replica's own descriptor.
 	disputed *topology.Descriptor
+	// isSetAsideDue reports a disputed replica that the group has given up. It stays until its copy is durable.
+	isSetAsideDue bool
 	// wasStored reports that the entry was read from the store, and readError is the damage that prevented that.
 	wasStored bool
 	readError error
@@ -71,6 +73,7 @@ func (e *directoryEntry) encodeWrite() storage.Write {
 		w.PutInt(0)
 		topology.PutDescriptor(&w, &e.descriptor)
 		w.PutBool(true)
+		w.PutBool(e.isSetAsideDue)
 	}
 	return storage.Write{Key: getDirectoryKey(e.id), Value: w.Data}
 }
@@ -91,6 +94,9 @@ func (e *directoryEntry) decodeValue(value []byte) error {
 		e.disputed = new(stored)
 		stored = topology.GetDescriptor(r)
 		r.GetBool()
+	}
+	if r.HasMore() {
+		e.isSetAsideDue = r.GetBool()
 	}
 	if r.Err == nil && stored.GetVersion() > e.descriptor.GetVersion() {
 		e.descriptor = stored
@@ -188,7 +194,7 @@ func (h *Host) awaitsLoggedDescriptor(e *directoryEntry) bool {
 }
 
 func (h *Host) isEntrySettled(e *directoryEntry) bool {
-	return h.needsReplica(e) == e.hasReplica && e.hasReplica == (h.groupsByID[e.id] != nil)
+	return !e.isSetAsideDue && h.needsReplica(e) == e.hasReplica && e.hasReplica == (h.groupsByID[e.id] != nil)
 }
 
 func (h *Host) markUnsettled(e *directoryEntry) {
@@ -214,6 +220,8 @@ func (h *Host) advanceDirectory() {
 	for _, e := range d.unsettled {
 		switch {
 		case h.isEntrySettled(e):
+		case e.isSetAsideDue:
+			h.groupsByID[e.id].advanceSetAside()
 		case h.needsReplica(e):
 			h.advanceReplicaStart(e)
 		default:
@@ -260,7 +268,7 @@ func (h *Host) deleteReplica(e *directoryEntry) {
 		h.config.CloseMachine(e.id)
 		g.logger.Info("deleted the replica", "epoch", e.descriptor.Epoch)
 	}
-	e.hasReplica = false
+	e.hasReplica, e.isSetAsideDue = false, false
 	e.damage, e.isGenerationUnknown, e.disputed = replicaDamage{}, false, nil
 	h.saveEntry(e, GetKeyRange(e.id))
 	h.deletionTicket = e.ticket

@@ -19,7 +19,7 @@ func (e *directoryEntry) getReplicaDescriptor() *topology.Descriptor {
 func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
 	g := h.groupsByID[e.id]
 	switch {
-	case !e.hasReplica:
+	case !e.hasReplica || e.isSetAsideDue:
 	case e.isGenerationUnknown && next.HasVoter(h.config.Self):
 		// A node becomes a voter of a generation only with a replica of it.
 		e.disputed = nil
@@ -30,11 +30,13 @@ func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
 		// A plan has started the generation, and has not kept this replica.
 		h.setAsideReplica(e)
 	default:
-		g.disputeReplica()
+		g.detachReplica()
+		g.logger.Warn("the group was recovered without this replica, which waits for the recover command")
 	}
 }
 
-func (g *group) disputeReplica() {
+// detachReplica makes the replica a disputed one.
+func (g *group) detachReplica() {
 	g.stopNode()
 	g.stopTransfers()
 	g.resetDigest()
@@ -44,5 +46,4 @@ func (g *group) disputeReplica() {
 	// The members' reports, and the messages that wait for the disk, belong to the replica's generation.
 	g.members, g.deferred, g.recovery, g.sendDigestAt = nil, nil, recovery{}, 0
 	g.directoryEntry.disputed = new(*g.directoryEntry.getReplicaDescriptor())
-	g.logger.Warn("the group was recovered without this replica, which waits for the recover command")
 }

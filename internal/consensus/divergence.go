@@ -60,6 +60,5 @@ func (h *Host) DiscardReplica(group ident.GroupID) {
 	g := h.groupsByID[group]
 	if !h.isSalvaging(g.directoryEntry) {
 		h.setAsideReplica(g.directoryEntry)
-		h.markUnsettled(g.directoryEntry)
 	}
 }

@@ -53,9 +53,11 @@ type Host struct {
 	isStoreOld     bool
 	lastTransferID uint64
 	divergedGroups []ident.GroupID
-	encoder        wire.Writer
-	isDraining     bool
-	err            error
+	// replicaCopy is nil unless a replica is being written to Config.SetAside.
+	replicaCopy *replicaCopy
+	encoder     wire.Writer
+	isDraining  bool
+	err         error
 }
 
 // NewHost restores every machine from its checkpoint and applies the committed entries of the log.
@@ -280,8 +282,9 @@ func (h *Host) GetLeader(group ident.GroupID) (leader ident.NodeID, term uint64)
 // Drain hands over every leadership for which a successor exists, and ends all campaigning.
 func (h *Host) Drain() { h.isDraining = true }
 
-// Close releases the iterators of snapshot transfers and digests. The Host must not be used afterwards.
+// Close releases the iterators of snapshot transfers, digests and copies. The Host must not be used afterwards.
 func (h *Host) Close() {
+	_ = h.stopReplicaCopy() // The next process repeats the copy.
 	for _, g := range h.groups {
 		g.stopTransfers()
 		g.resetDigest()

@@ -25,8 +25,8 @@ func (h *Host) applyPlan(e *directoryEntry) {
 		return
 	}
 	g := h.groupsByID[e.id]
-	if !planned.KeepsReplica || g == nil {
-		// The store writes in order, so the replica is deleted before the descriptor is durable.
+	if !planned.KeepsReplica || g == nil || e.isSetAsideDue {
+		// The store writes in order, so the replica has left the group before the descriptor is durable.
 		h.setAsideReplica(e)
 	} else if planned.SalvagedLog != nil && convertPosition(*planned.SalvagedLog) == g.log.getLastID() {
 		g.startSalvage()
@@ -36,10 +36,14 @@ func (h *Host) applyPlan(e *directoryEntry) {
 }
 
 func (h *Host) adoptPlannedDescriptor(e *directoryEntry) {
-	if h.err == nil {
-		e.disputed, e.isGenerationUnknown, e.isDemotionUnchecked = nil, false, false
-		h.adoptDescriptor(e, h.config.Plan[e.id].Descriptor)
+	if h.err != nil {
+		return
 	}
+	if !e.isSetAsideDue {
+		e.disputed = nil
+	}
+	e.isGenerationUnknown, e.isDemotionUnchecked = false, false
+	h.adoptDescriptor(e, h.config.Plan[e.id].Descriptor)
 }
 
 func convertPosition(position topology.LogPosition) entryID {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -16,35 +17,96 @@ const (
 	setAsideBatchBytes = 16 << 20
 )
 
-// setAsideReplica is deleteReplica for a replica that may have the only copy of an entry. It first stores a durable
-// copy in Config.SetAside, and stops the node if it cannot.
+var errCopyCanceled = errors.New("the node stops")
+
+// setAsideReplica is deleteReplica for a replica that may have the only copy of an entry. The replica leaves its group
+// at once, and is deleted once Config.SetAside has a durable copy. A restart continues that.
 func (h *Host) setAsideReplica(e *directoryEntry) {
-	if g := h.groupsByID[e.id]; g != nil && g.hasEntries() {
-		last := g.log.getLastID()
-		replica := storage.SetAsideReplica{Group: g.id, Term: last.term, Index: last.index}
-		if err := h.config.SetAside.AddReplica(replica, g.copyReplica); err != nil {
-			g.reportFailure("set the replica aside", err)
-			return
-		}
-		g.logger.Warn("set the replica aside, because it may have entries that its group lacks", "index", last.index)
+	if g := h.groupsByID[e.id]; g == nil || !g.hasEntries() {
+		h.deleteReplica(e)
+	} else if !e.isSetAsideDue {
+		g.detachReplica()
+		e.isSetAsideDue = true
+		h.saveEntry(e)
 	}
-	h.deleteReplica(e)
+	h.markUnsettled(e)
 }
 
 func (g *group) hasEntries() bool {
 	return g.log.getLastIndex() > 0 || g.detached != nil || g.isCheckpointDamaged()
 }
 
-func (g *group) copyReplica(write func([]storage.Write) error) error {
-	store := g.host.config.Store
+// advanceSetAside takes one step for a replica with isSetAsideDue. The node copies one replica at a time.
+func (g *group) advanceSetAside() {
+	h := g.host
+	switch current := h.replicaCopy; {
+	case current != nil:
+		if current.replica.Group == g.id && current.isFinished() {
+			g.completeSetAside()
+		}
+	case g.checkpoint != nil || g.isInstallingSnapshot():
+	case g.log.base.index > g.manifest.last.index && !g.isMachineEmpty:
+		// The log in memory has dropped entries that the checkpoint lacks.
+		g.isCheckpointRequested = true
+	default:
+		h.replicaCopy = g.newReplicaCopy()
+		started, archive := h.replicaCopy, h.config.SetAside
+		h.config.Store.RunInBackground(func() { started.writeArchive(archive) })
+	}
+}
+
+// completeSetAside stops the node if the copy has failed. After new damage, the next copy omits the damaged keys.
+func (g *group) completeSetAside() {
+	if err := g.host.stopReplicaCopy(); err != nil {
+		g.handleReadError("set the replica aside", err)
+		return
+	}
+	g.logger.Warn("set the replica aside, because it may have entries that its group lacks", "index", g.log.getLastIndex())
+	g.host.deleteReplica(g.directoryEntry)
+}
+
+// stopReplicaCopy cancels the copy unless it has finished, and returns its result.
+func (h *Host) stopReplicaCopy() error {
+	c := h.replicaCopy
+	if c == nil {
+		return nil
+	}
+	h.replicaCopy = nil
+	c.isCanceled.Store(true)
+	<-c.finished
+	for _, iterator := range c.iterators {
+		c.err = errors.Join(c.err, iterator.Close())
+	}
+	return c.err
+}
+
+// replicaCopy is a point-in-time view of a replica, which another goroutine writes to the archive.
+type replicaCopy struct {
+	replica storage.SetAsideReplica
+	// iterators cover the readable keys of the checkpoint, and finalWrites the log and the directory entry.
+	iterators   []storage.Iterator
+	finalWrites []storage.Write
+	isCanceled  atomic.Bool
+	// finished is closed when err is final.
+	finished chan struct{}
+	err      error
+}
+
+func (g *group) newReplicaCopy() *replicaCopy {
+	store, last := g.host.config.Store, g.log.getLastID()
+	c := &replicaCopy{finished: make(chan struct{})}
+	c.replica = storage.SetAsideReplica{Group: g.id, Term: last.term, Index: last.index}
 	readable := storage.DamageList{{KeyRange: GetKeyRange(g.id)}}
 	for _, damaged := range store.GetIntegrity().Damage {
 		readable = readable.SubtractRanges(damaged.KeyRange)
 	}
 	for _, part := range readable {
-		if err := copyRange(store, part.KeyRange, write); err != nil {
-			return err
+		iterator, err := store.NewIterator(part.KeyRange)
+		if err != nil {
+			c.err = err
+			return c
 		}
+		c.iterators = append(c.iterators, iterator)
 	}
 	records := &recordCollector{}
 	encoder := sharedLog{log: records}
@@ -52,25 +114,55 @@ func (g *group) copyReplica(write func([]storage.Write) error) error {
 	if g.detached != nil {
 		encoder.appendRecord(g, g.detached.base, g.detached.entries)
 	}
-	return write(append(records.writes, g.directoryEntry.encodeWrite()))
+	c.finalWrites = append(records.writes, g.directoryEntry.encodeWrite())
+	return c
 }
 
-func copyRange(store storage.Store, keyRange storage.KeyRange, write func([]storage.Write) error) error {
-	iterator, err := store.NewIterator(keyRange)
-	if err != nil {
-		return err
+func (c *replicaCopy) isFinished() bool {
+	select {
+	case <-c.finished:
+		return true
+	default:
+		return false
 	}
+}
+
+func (c *replicaCopy) writeArchive(archive storage.Archive) {
+	defer close(c.finished)
+	if c.err != nil {
+		return
+	}
+	c.err = archive.AddReplica(c.replica, func(write func([]storage.Write) error) error {
+		for _, iterator := range c.iterators {
+			if err := c.copyPairs(iterator, write); err != nil {
+				return err
+			}
+		}
+		return write(c.finalWrites)
+	})
+}
+
+func (c *replicaCopy) copyPairs(iterator storage.Iterator, write func([]storage.Write) error) error {
 	var writes []storage.Write
 	byteCount := 0
-	for key, value, ok := iterator.Next(); ok && err == nil; key, value, ok = iterator.Next() {
+	for key, value, ok := iterator.Next(); ok; key, value, ok = iterator.Next() {
+		if c.isCanceled.Load() {
+			return errCopyCanceled
+		}
 		writes = append(writes, storage.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		byteCount += len(key) + len(value)
-		if byteCount >= setAsideBatchBytes {
-			err = write(writes)
-			writes, byteCount = nil, 0
+		if byteCount < setAsideBatchBytes {
+			continue
 		}
+		if err := write(writes); err != nil {
+			return err
+		}
+		writes, byteCount = nil, 0
 	}
-	return errors.Join(err, iterator.Close(), write(writes))
+	if err := iterator.GetError(); err != nil {
+		return err
+	}
+	return write(writes)
 }
 
 // recordCollector is a log that turns its records into the writes of a set-aside store.

@@ -18,7 +18,7 @@ const (
 	RoleCandidate  Role = "candidate"
 	RoleLeader     Role = "leader"
 	RoleLearner    Role = "learner"
-	// RoleRemoved is that of a former member, which keeps its data until its replacement votes.
+	// RoleRemoved is that of a former member, which keeps its data until its replacement votes or it is set aside.
 	RoleRemoved Role = "removed"
 	// RoleDisputed is that of a replica of another generation than the group's descriptor.
 	RoleDisputed Role = "disputed"
@@ -58,6 +58,8 @@ type GroupStatus struct {
 	IsCheckpointLost bool
 	// IsDivergent reports that the leader of Term lacks a committed entry of the replica.
 	IsDivergent bool
+	// IsSetAsideDue reports that the group has given the replica up, and that the node is copying it to Config.SetAside.
+	IsSetAsideDue bool
 	// RepairCount counts the repairs since the replica's start.
 	RepairCount int
 	// VerifiedIndex is the last entry at which the replica's records were found equal to those of a quorum, or 0.
@@ -81,6 +83,7 @@ func (h *Host) GetStatus() []GroupStatus {
 			IsCheckpointLost: g.isCheckpointLost(), IsDivergent: h.GetDivergentTerm(g.id) != 0,
 			MayLackEntries: g.isLogDamaged() || !g.hasEntries(),
 			WaitingFor:     g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
+			IsSetAsideDue: g.directoryEntry.isSetAsideDue,
 		}
 	}
 	return statuses
@@ -107,7 +110,7 @@ func (g *group) getRole() Role {
 	switch {
 	case g.state == raft.StateLeader:
 		return RoleLeader
-	case g.directoryEntry.disputed != nil:
+	case g.directoryEntry.disputed != nil && !g.directoryEntry.isSetAsideDue:
 		return RoleDisputed
 	case !g.isMember():
 		return RoleRemoved

@@ -87,6 +87,9 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 			recovery.GroupReport{Descriptor: *e.host.GetDescriptor(group.ID), Evidence: e.progress.GetEvidence(group.ID)})
 	}
 	for _, status := range e.host.GetStatus() {
+		if status.IsSetAsideDue {
+			continue
+		}
 		replica := &recovery.Replica{
 			Generation: status.Generation, Term: status.Term, LogSummary: e.progress.SummarizeLog(status.Group),
 			Last:              topology.LogPosition{Term: status.LastTerm, Index: status.LastIndex},

@@ -162,10 +162,10 @@ func TestInvalidAdminRequestsNameTheValue(t *testing.T) {
 	startServer(t, layout, 0)
 	client, negative := admin.NewClient(layout.Nodes[0].URL), durationpb.New(-time.Second)
 	for expected, err := range map[string]error{
-		"drift_ppm -2000000":      client.InjectClockFault(t.Context(), &adminv1.InjectClockFaultRequest{DriftPpm: new(int64(-2_000_000))}),
-		`peer "site-09"`:          client.InjectLinkFault(t.Context(), &adminv1.InjectLinkFaultRequest{Peers: []string{"site-02", "site-09"}}),
-		"delay -1s":               client.InjectLinkFault(t.Context(), &adminv1.InjectLinkFaultRequest{Delay: negative}),
-		"stall -1s":               client.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{Stall: negative}),
+		"drift_ppm -2000000": client.InjectClockFault(t.Context(), &adminv1.InjectClockFaultRequest{DriftPpm: new(int64(-2_000_000))}),
+		`peer "site-09"`:     client.InjectLinkFault(t.Context(), &adminv1.InjectLinkFaultRequest{Peers: []string{"site-02", "site-09"}}),
+		"delay -1s":          client.InjectLinkFault(t.Context(), &adminv1.InjectLinkFaultRequest{Delay: negative}),
+		"stall -1s":          client.InjectDiskFault(t.Context(), &adminv1.InjectDiskFaultRequest{Stall: negative}),
 	} {
 		if !errors.Is(err, &txerror.Error{Code: txerror.InvalidArgument}) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v; expected invalid_argument with %q", err, expected)

@@ -14,7 +14,7 @@ type SetAsideReplica struct {
 // Archive keeps each set-aside replica of a node in a store of its own, which only an operator deletes.
 type Archive interface {
 	// AddReplica assigns replica.Number, and stores what fill passes to write. The copy is complete and durable at the
-	// return, or else absent.
+	// return, or else absent. Any goroutine may call it.
 	AddReplica(replica SetAsideReplica, fill func(write func([]Write) error) error) error
 }
 

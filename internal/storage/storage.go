@@ -76,7 +76,7 @@ type Store interface {
 	// BeginGet starts a Get that finishes after every earlier one, unless the caller runs it. It does not retain key.
 	// It returns nil if Get needs no access to a table.
 	BeginGet(key []byte) *Read
-	// RunInBackground starts task, which reads from an iterator, without blocking the caller on the disk.
+	// RunInBackground starts task, which reads from iterators, without blocking the caller on the disk.
 	RunInBackground(task func())
 	// NewIterator returns the keys in keyRange as of this call, in ascending order.
 	NewIterator(keyRange KeyRange) (Iterator, error)

@@ -1,11 +1,13 @@
 package deployment_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -47,6 +49,7 @@ func setCopiesAside(node *config.Node, directory *datadir.Directory) error {
 	hostConfig := consensus.Config{
 		Self: node.ID, Log: storage.ReadOnlyLog{Log: directory.Log}, Store: storage.ReadOnlyStore{Store: directory.Store},
 		SetAside: directory, Random: rand.New(rand.NewPCG(1, 1)), CloseMachine: func(ident.GroupID) {},
+		Send: func(ident.NodeID, []byte, bool) {}, CheckpointInterval: math.MaxInt64 / 4, RetainedBytes: 1 << 30,
 		OpenMachine: func(ident.GroupID) (consensus.Machine, func() error) { return inertMachine{}, nil },
 	}
 	for _, group := range node.Cluster.GetTopology().Groups {
@@ -60,7 +63,13 @@ func setCopiesAside(node *config.Node, directory *datadir.Directory) error {
 	for _, group := range hostConfig.Groups {
 		host.DiscardReplica(group.ID)
 	}
-	return nil
+	for ; err == nil; time.Sleep(time.Millisecond) {
+		if !slices.ContainsFunc(host.GetStatus(), func(status consensus.GroupStatus) bool { return status.IsSetAsideDue }) {
+			break
+		}
+		err = host.Advance(time.Second)
+	}
+	return err
 }
 
 // checkExport requires the same items in the directory's replicas and in the set-aside ones.

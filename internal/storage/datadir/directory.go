@@ -41,6 +41,8 @@ type Directory struct {
 	Log   storage.Log
 	Store storage.Store
 
+	// setAsideMutex guards the store pendingReplicaName.
+	setAsideMutex sync.Mutex
 	// mutex orders Reopen with the accesses to the identity.
 	mutex   sync.Mutex
 	files   layout

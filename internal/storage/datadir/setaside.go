@@ -49,8 +49,8 @@ func (d *Directory) ListSetAside() (replicas []storage.SetAsideReplica, err erro
 
 // AddReplica implements storage.Archive.
 func (d *Directory) AddReplica(replica storage.SetAsideReplica, fill func(func([]storage.Write) error) error) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.setAsideMutex.Lock()
+	defer d.setAsideMutex.Unlock()
 	existing, err := d.ListSetAside()
 	if err != nil {
 		return err
@@ -118,8 +118,8 @@ func (d *Directory) ReadSetAside(replica storage.SetAsideReplica, read func(stor
 
 // DeleteSetAside deletes a set-aside replica. Any goroutine may call it.
 func (d *Directory) DeleteSetAside(replica storage.SetAsideReplica) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.setAsideMutex.Lock()
+	defer d.setAsideMutex.Unlock()
 	pendingPath := d.getSetAsidePath(pendingReplicaName)
 	if err := d.files.fs.RemoveAll(pendingPath); err != nil {
 		return err
