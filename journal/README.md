@@ -50,6 +50,7 @@ the choice.
 - [Composition and amendments](freight-composition.md)
 - [Fresh snapshots](fresh-snapshots.md)
 - [Garbage collection and the loop](garbage-collection.md)
+- [A handle names its generation](generation-in-handles.md)
 - [Generations, the stop, and set-aside replicas](generations-and-set-aside-replicas.md)
 - [Membership in each group's own log](group-membership.md)
 - [A port for gRPC](grpc-port.md)

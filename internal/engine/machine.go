@@ -91,9 +91,6 @@ func (m *machine) BecomeLeader(term uint64) {
 	m.isLeading, m.knownLeader = true, leaderTerm{leader: m.engine.self, term: term}
 	if m.shard != nil {
 		m.shard.SetEnvironment(&m.port.executor.env)
-	} else {
-		replica := m.port.executor.findCoordinator(m.group)
-		replica.MinCompleteTerm = m.engine.progress.GetMinTerm(m.group)
 	}
 	m.replica.BecomeLeader(term)
 	m.port.executor.wakeLoop()

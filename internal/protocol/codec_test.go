@@ -27,7 +27,7 @@ var (
 	sampleError    = &txerror.Error{Code: txerror.Overloaded, Reason: "reason", Message: "message", RetryAfter: 5}
 	sampleKey      = Key{Space: SpaceSystem, Name: "key"}
 	sampleResponse = Response{Err: sampleError, Result: []byte("result"), Value: Value{Kind: ValueCounter, Counter: math.MinInt64}, Timestamp: 1, Age: 2,
-		Handle: sampleHandle, Outcome: OutcomeAborted, Ended: []Ended{{Index: 3, Outcome: OutcomeOpen, Cause: sampleError}, {Outcome: OutcomeCommitted}}, Deadline: 4}
+		Outcome: OutcomeAborted, Ended: []Ended{{Index: 3, Outcome: OutcomeOpen, Cause: sampleError}, {Outcome: OutcomeCommitted}}, Deadline: 4}
 )
 
 func newSampleRequests() []*Request {
@@ -247,5 +247,19 @@ func TestLongErrorIsCutBetweenCharacters(t *testing.T) {
 		if !utf8.ValidString(decoded.Reason) || !utf8.ValidString(decoded.Message) || len(decoded.Message) > maxErrorTextBytes {
 			t.Errorf("with the prefix %q, the message has %d bytes and ends with %q", prefix, len(decoded.Message), decoded.Message[len(decoded.Message)-5:])
 		}
+	}
+}
+
+// The expected bytes are those that release 412e638 decodes as a Result and a handle with a token of 16 bytes.
+func TestResponseWithHandleHasGenerationAsResult(t *testing.T) {
+	handle := Handle{Transaction: ident.TransactionID{Coordinator: 1, Term: 2, Sequence: 3}, Token: [16]byte{4}, Generation: 5}
+	expected := slices.Concat([]byte{0, 8, 5}, make([]byte, 7+6), []byte{1, 1, 2, 3, 16, 4}, make([]byte, 15))
+	var w wire.Writer
+	AppendResponse(&w, &Response{Handle: handle})
+	if !slices.Equal(w.Data, expected) {
+		t.Errorf("the encoding is %x, expected %x", w.Data, expected)
+	}
+	if actual := ReadResponse(&wire.Reader{Data: w.Data}); actual.Handle != handle || actual.Result != nil {
+		t.Errorf("the decoded response is %+v, expected only the handle %+v", actual, handle)
 	}
 }

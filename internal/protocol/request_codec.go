@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -77,10 +78,16 @@ func ReadRequest(r *wire.Reader) *Request {
 	return request
 }
 
-// AppendResponse encodes response.
+// AppendResponse encodes response. One with a Handle has no Result, so that field has the handle's generation. A client
+// that ignores the field then has a valid handle, for which the cluster only presumes no abort.
 func AppendResponse(w *wire.Writer, response *Response) {
 	PutError(w, response.Err)
-	w.PutBytes(response.Result)
+	hasHandle := response.Handle != Handle{}
+	if hasHandle {
+		w.PutBytes(binary.LittleEndian.AppendUint64(make([]byte, 0, generationBytes), response.Handle.Generation))
+	} else {
+		w.PutBytes(response.Result)
+	}
 	PutValue(w, response.Value)
 	w.PutInt(int64(response.Timestamp))
 	w.PutInt(int64(response.Age))
@@ -92,10 +99,9 @@ func AppendResponse(w *wire.Writer, response *Response) {
 		w.PutByte(byte(ended.Outcome))
 		PutError(w, causes.limitCause(ended.Cause))
 	})
-	hasHandle := response.Handle != Handle{}
 	w.PutBool(hasHandle)
 	if hasHandle {
-		putHandle(w, response.Handle)
+		putHandle(w, Handle{Transaction: response.Handle.Transaction, Token: response.Handle.Token})
 	}
 }
 
@@ -108,6 +114,8 @@ func ReadResponse(r *wire.Reader) Response {
 	})
 	if r.GetBool() {
 		response.Handle = getHandle(r)
+		generation := wire.Reader{Data: response.Result}
+		response.Handle.Generation, response.Result = generation.GetFixed(), nil
 	}
 	return response
 }

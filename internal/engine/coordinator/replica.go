@@ -58,8 +58,6 @@ type Replica struct {
 	group ident.GroupID
 	// OnCommit, if not nil, observes each decision that this replica applies.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
-	// MinCompleteTerm is the lowest term of which no forced recovery has lost a decision. It is set before BecomeLeader.
-	MinCompleteTerm uint64
 
 	// closed and term are those of the last applied entry.
 	closed      clock.Timestamp

@@ -128,7 +128,7 @@ func (l *Leader) GetPresumedOutcome(id ident.TransactionID) protocol.Outcome {
 	switch commits := &l.replica.retained; {
 	case id.Term > l.term:
 		return protocol.OutcomeOpen
-	case id.Compare(commits.forgotten) <= 0 || uint64(id.Term) < l.replica.MinCompleteTerm:
+	case id.Compare(commits.forgotten) <= 0:
 		return protocol.OutcomeUnknown
 	default:
 		return protocol.OutcomeAborted
