@@ -54,7 +54,9 @@ func TestNodeWithAnotherVariantIsRefusedByItsDirectoryAndItsPeers(t *testing.T) 
 
 func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	t.Parallel()
-	c, earlierDirectory := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints}), t.TempDir()
+	onExit := func(_ devcluster.Node, err error) { checkContains(t, err.Error(), "site-02-node-1", "earlier instance") }
+	c := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints, OnExit: onExit})
+	earlierDirectory := t.TempDir()
 	c.killNodes(0, 1, 2)
 	checkNoError(t, os.CopyFS(earlierDirectory, os.DirFS(c.Nodes[1].DataDirectory)))
 	c.recreateCluster()
@@ -72,7 +74,6 @@ func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	// The node of the other instance cannot be the second voter.
 	runCommand(t, 2, "recover", "--accept-loss", "--lost", c.formatNames(2), "--url", c.Nodes[0].URL)
 	checkNoError(t, errors.Join(c.Wipe(2), c.Restart(2)))
-	c.waitForStatusText(0, "3 of 3 reachable")
-	runCommand(t, 0, "recover", "--accept-loss", "--lost", c.formatNames(1), "--url", c.Nodes[0].URL)
+	c.recoverWithout(0, 1)
 	c.checkInventory(0, append(committed, c.bookSites(0, "later")...))
 }

@@ -32,7 +32,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// cluster is three sites of two nodes in the test's process. Only each site's first node has replicas at the start.
+// cluster runs its nodes in the test's process.
 type cluster struct {
 	t      *testing.T
 	ctx    context.Context
@@ -42,28 +42,43 @@ type cluster struct {
 	admin  *admin.Client
 }
 
+// startCluster starts three sites of two nodes. Only each site's first node has replicas at the start.
 func startCluster(t *testing.T, directory string, checkpointInterval time.Duration) *cluster {
 	t.Helper()
-	layout, err := devcluster.NewLayout(devcluster.Options{DataDirectory: directory, SiteCount: 3, NodesPerSite: 2, ShardsPerSite: 1, CoordinatorsPerSite: 1,
-		LogLevel: slog.LevelError, Tuning: config.Tuning{FixedPlacement: true, CheckpointInterval: config.Duration{Duration: checkpointInterval}}})
+	c := newCluster(t, devcluster.Options{
+		DataDirectory: directory, SiteCount: 3, NodesPerSite: 2, ShardsPerSite: 1, CoordinatorsPerSite: 1,
+		Tuning: config.Tuning{CheckpointInterval: config.Duration{Duration: checkpointInterval}},
+	})
+	indexes := c.startNodes(len(c.layout.Nodes))
+	requireNoError(t, c.layout.Bootstrap(c.ctx))
+	requireNoError(t, c.layout.WaitNodesReady(c.ctx, indexes))
+	return c
+}
+
+func newCluster(t *testing.T, options devcluster.Options) *cluster {
+	t.Helper()
+	options.LogLevel, options.Tuning.FixedPlacement = slog.LevelError, true
+	layout, err := devcluster.NewLayout(options)
 	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	c := &cluster{t: t, ctx: ctx, layout: layout, admin: admin.NewClient(layout.Nodes[0].URL)}
 	t.Cleanup(cancel)
 	t.Cleanup(c.stopNodes)
-	var indexes []int
-	for index, member := range layout.Nodes {
+	return c
+}
+
+// startNodes starts the first count nodes, and does not wait for them.
+func (c *cluster) startNodes(count int) (indexes []int) {
+	for index, member := range c.layout.Nodes[:count] {
 		registry := &fencetx.Registry{}
 		freight.Register(registry)
 		incrementProcedure.Register(registry, incrementCounter)
-		started, err := node.Start(ctx, member.ConfigPath, fencetx.Application{Registry: registry})
-		requireNoError(t, err)
+		started, err := node.Start(c.ctx, member.ConfigPath, fencetx.Application{Registry: registry})
+		requireNoError(c.t, err)
 		c.nodes, indexes = append(c.nodes, started), append(indexes, index)
 	}
-	requireNoError(t, layout.Bootstrap(ctx))
-	requireNoError(t, layout.WaitNodesReady(ctx, indexes))
 	c.client = c.nodes[0].GetClient()
-	return c
+	return indexes
 }
 
 // stopNodes skips the drain, so open transactions keep their logged locks.

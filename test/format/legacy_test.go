@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,14 +23,20 @@ func startLegacyCluster(t *testing.T) (*cluster, string) {
 	return startCluster(t, directory, 0), directory
 }
 
+// runCommand runs a command at the node with index, and returns its exit code and all its output.
+func (c *cluster) runCommand(index int, arguments ...string) (code int, output string) {
+	var text strings.Builder
+	root := cli.NewCommand("fencetx", fencetx.Application{}, cli.Options{})
+	root.SetOut(&text)
+	root.SetErr(&text)
+	root.SetArgs(append(arguments, "--url", c.layout.Nodes[index].URL))
+	return cli.Execute(root), text.String()
+}
+
 func (c *cluster) checkCommand(expectedCode int, arguments ...string) {
 	c.t.Helper()
-	root := cli.NewCommand("fencetx", fencetx.Application{}, cli.Options{})
-	root.SetOut(io.Discard)
-	root.SetErr(c.t.Output())
-	root.SetArgs(append(arguments, "--url", c.layout.Nodes[0].URL))
-	if code := cli.Execute(root); code != expectedCode {
-		c.t.Errorf("%q has the exit code %d, expected %d", arguments, code, expectedCode)
+	if code, output := c.runCommand(0, arguments...); code != expectedCode {
+		c.t.Fatalf("%q has the exit code %d, expected %d:\n%s", arguments, code, expectedCode, output)
 	}
 }
 

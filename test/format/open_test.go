@@ -18,12 +18,18 @@ import (
 
 func TestStoredFixtures(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob("testdata/*.zip")
-	if len(paths) == 0 {
-		t.Fatalf("testdata has no fixture, with error %v", err)
+	forEachFixture(t, "testdata/*.zip", checkFixture)
+}
+
+// forEachFixture requires that pattern matches a fixture of this cluster version.
+func forEachFixture(t *testing.T, pattern string, check func(*testing.T, []byte)) {
+	paths, err := filepath.Glob(pattern)
+	requireNoError(t, err)
+	if expected := filepath.Join(filepath.Dir(pattern), currentFixtureName); !slices.Contains(paths, expected) {
+		t.Errorf("%s is missing; run go test ./test/format -run TestNew -update", expected)
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, readFile(t, path)) })
+		t.Run(filepath.Base(path), func(t *testing.T) { check(t, readFile(t, path)) })
 	}
 }
 

@@ -18,9 +18,19 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/cluster/version"
 )
 
-var outputPath = flag.String("output", "", "path of a new fixture, which TestNewFixture writes")
+var updatesFixtures = flag.Bool("update", false, "make the tests named TestNew* replace the fixtures of this cluster version")
+
+// currentFixtureName is the file name of the fixtures that this binary writes.
+var currentFixtureName = fmt.Sprintf("cluster-version-%d.zip", version.Current)
+
+func saveFixture(t *testing.T, directory string, fixture []byte) {
+	if *updatesFixtures && !t.Failed() {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, currentFixtureName), fixture, 0o644))
+	}
+}
 
 // TestNewFixture writes the same data twice: first with checkpoints, and after a restart into the log alone.
 func TestNewFixture(t *testing.T) {
@@ -57,7 +67,7 @@ func TestNewFixture(t *testing.T) {
 	_, err = c.client.WriteBackup(c.ctx, &backup, nil)
 	requireNoError(t, err)
 	c.stopNodes()
-	if *outputPath != "" && time.Now().After(expiresAt) {
+	if *updatesFixtures && time.Now().After(expiresAt) {
 		t.Fatalf("the nodes stopped after the reservation's deadline %v, so the fixture may lack its timer", expiresAt)
 	}
 
@@ -67,12 +77,8 @@ func TestNewFixture(t *testing.T) {
 	requireNoError(t, os.WriteFile(filepath.Join(directory, backupFileName), backup.Bytes(), 0o644))
 	requireNoError(t, os.CopyFS(filepath.Join(directory, archiveDirectoryName), os.DirFS(interruptedArchive)))
 	fixture := archiveDirectory(t, directory)
-	if checkFixture(t, fixture); *outputPath != "" && !t.Failed() {
-		file, err := os.OpenFile(*outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-		requireNoError(t, err)
-		_, err = file.Write(fixture)
-		requireNoError(t, errors.Join(err, file.Close()))
-	}
+	checkFixture(t, fixture)
+	saveFixture(t, "testdata", fixture)
 }
 
 func (c *cluster) moveReplica(group, node string) {

@@ -1,0 +1,202 @@
+package format
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/cli"
+	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+)
+
+// In each fixture of recoveryDirectory, every site has one node and the voyage V1. A booking takes one slot of each.
+// The bookings common-N precede the recovery, recovered-N follow it on the first node, and omitted-N are those that
+// the other nodes have committed since.
+const (
+	recoveryDirectory = "testdata/recovery"
+	initialSlotCount  = 100
+	bookingsPerPrefix = 3
+
+	firstNode, secondNode = "site-01-node-1", "site-02-node-1"
+	choiceAdvice          = "`fencetx recover --from NODE,... --accept-loss` continues the waiting groups"
+)
+
+func openRecoveryFixture(t *testing.T, name string) *cluster {
+	directory := extractFixture(t, readFile(t, filepath.Join(recoveryDirectory, name)))
+	return newCluster(t, devcluster.Options{DataDirectory: directory})
+}
+
+// waitUntil polls check until it returns nil.
+func (c *cluster) waitUntil(check func() error) {
+	c.t.Helper()
+	for err := check(); err != nil; err = check() {
+		if c.ctx.Err() != nil {
+			c.t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (c *cluster) waitForStatusText(expected string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if _, output := c.runCommand(0, "status"); !strings.Contains(output, expected) {
+			return fmt.Errorf("expected %q in:\n%s", expected, output)
+		}
+		return nil
+	})
+}
+
+// chooseSide requires that no recovery runs without a choice, and then keeps the side of node.
+func (c *cluster) chooseSide(node string) {
+	c.t.Helper()
+	c.startNodes(len(c.layout.Nodes))
+	c.waitForStatusText(choiceAdvice)
+	c.checkCommand(1, "status", "--check")
+	c.checkCommand(cli.ExitUsage, "recover", "--accept-loss")
+	c.checkCommand(cli.ExitUsage, "recover", "--accept-loss", "--from", firstNode+","+secondNode)
+	c.checkCommand(1, "recover", "--apply", "--from", node)
+	c.checkCommand(0, "recover", "--accept-loss", "--from", node)
+}
+
+// checkBookings requires that exactly the bookings with keptPrefixes exist, each whole, and that another can commit.
+func (c *cluster) checkBookings(keptPrefixes ...string) {
+	c.t.Helper()
+	client, booking := freight.NewClient(c.client), freight.Booking{ID: "later"}
+	for _, site := range c.layout.GetSites() {
+		booking.Slots = append(booking.Slots, freight.SlotRequest{Site: site, Voyage: "V1", Count: 1})
+	}
+	result, err := client.Book(c.ctx, booking)
+	requireNoError(c.t, err)
+	checkEqual(c.t, "status of a new booking", result.Status, freight.StatusCommitted)
+	expected, actual := map[string]freight.Status{booking.ID: freight.StatusCommitted}, map[string]freight.Status{}
+	for _, prefix := range keptPrefixes {
+		for index := range bookingsPerPrefix {
+			expected[fmt.Sprint(prefix, "-", index)] = freight.StatusCommitted
+		}
+	}
+	contents := c.readContents()
+	for _, stored := range contents.Bookings {
+		actual[stored.Booking.ID] = stored.Status
+	}
+	checkEqual(c.t, "bookings", actual, expected)
+	checkEqual(c.t, "number of voyages", len(contents.Inventory), len(booking.Slots))
+	for _, item := range contents.Inventory {
+		checkEqual(c.t, "slots at "+item.Site, item.Quantity, int64(initialSlotCount-len(expected)))
+	}
+}
+
+// discardReplicas requires that the node with index reports and exports the bookings with prefix. Every node then
+// discards what it has set aside, which must make the cluster healthy.
+func (c *cluster) discardReplicas(index int, prefix string) {
+	c.t.Helper()
+	c.waitForStatusText(c.layout.Nodes[index].Name + " has set aside")
+	c.checkCommand(1, "status", "--check")
+	c.waitUntil(func() error {
+		path := filepath.Join(c.t.TempDir(), "replicas.jsonl")
+		if code, output := c.runCommand(index, "export-replicas", path); code != 0 {
+			return errors.New(output)
+		}
+		for number := range bookingsPerPrefix {
+			if name := fmt.Sprintf(`"k/%s-%d"`, prefix, number); !strings.Contains(string(readFile(c.t, path)), name) {
+				return fmt.Errorf("the export lacks the record %s", name)
+			}
+		}
+		return nil
+	})
+	c.waitUntil(func() error {
+		for index := range c.nodes {
+			c.runCommand(index, "discard", "--accept-loss")
+		}
+		if code, output := c.runCommand(0, "status", "--check"); code != 0 {
+			return errors.New(output)
+		}
+		return nil
+	})
+}
+
+func TestUnfinishedRecoveryKeepsTheChosenSide(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		fixture, from, keptPrefix string
+		// The node with setAsideIndex has the bookings with setAsidePrefix.
+		setAsideIndex  int
+		setAsidePrefix string
+	}{
+		{"412e638-sole-voter.zip", firstNode, "recovered", 1, "common"},
+		{"412e638-superseded.zip", firstNode, "recovered", 1, "common"},
+		{"412e638-conflict.zip", secondNode, "omitted", 0, "recovered"},
+		{"412e638-two-sides.zip", firstNode, "recovered", 1, "omitted"},
+		{"412e638-two-sides.zip", secondNode, "omitted", 0, "recovered"},
+	} {
+		t.Run(test.fixture+" from "+test.from, func(t *testing.T) {
+			t.Parallel()
+			c := openRecoveryFixture(t, test.fixture)
+			c.chooseSide(test.from)
+			c.checkBookings("common", test.keptPrefix)
+			c.discardReplicas(test.setAsideIndex, test.setAsidePrefix)
+		})
+	}
+}
+
+func TestStoredSoleVoterContinuesWithoutLoss(t *testing.T) {
+	t.Parallel()
+	c := openRecoveryFixture(t, "412e638-sole-voter.zip")
+	requireNoError(t, os.RemoveAll(c.layout.Nodes[1].DataDirectory))
+	c.startNodes(2)
+	c.waitForStatusText("`fencetx recover --lost site-03-node-1 --apply` continues the waiting groups, and loses no commit")
+	c.checkCommand(0, "recover", "--lost", "site-03-node-1", "--apply")
+	c.checkBookings("common", "recovered")
+}
+
+func TestSupersededReplicaOutlivesItsSource(t *testing.T) {
+	t.Parallel()
+	c := openRecoveryFixture(t, "412e638-superseded.zip")
+	requireNoError(t, errors.Join(os.RemoveAll(c.layout.Nodes[0].DataDirectory), os.RemoveAll(c.layout.Nodes[2].DataDirectory)))
+	c.startNodes(3)
+	c.waitForStatusText("`fencetx recover --accept-loss` continues the waiting groups, and may lose commits")
+	c.checkCommand(0, "recover", "--accept-loss")
+	c.checkBookings("common")
+}
+
+// The recovered groups have two voters, so they serve. They must not replace the replicas of the nodes that return.
+func TestReturningReplicasStayBesideServingGroup(t *testing.T) {
+	t.Parallel()
+	c := openRecoveryFixture(t, "412e638-two-voters.zip")
+	c.startNodes(4)
+	c.checkBookings("common", "recovered")
+	c.waitForStatusText("node " + secondNode + " has disputed replicas")
+	c.checkCommand(1, "status", "--check")
+	c.checkCommand(0, "recover", "--accept-loss", "--from", firstNode)
+	c.waitForStatusText(secondNode + " has set aside")
+	c.checkBookings("common", "recovered")
+}
+
+// TestNewRecoveryFixture stops a cluster that has a plan, recovered groups and set-aside replicas.
+func TestNewRecoveryFixture(t *testing.T) {
+	t.Parallel()
+	c := openRecoveryFixture(t, "412e638-conflict.zip")
+	c.chooseSide(firstNode)
+	requireNoError(t, c.layout.WaitNodesReady(c.ctx, []int{0, 1, 2}))
+	c.stopNodes()
+	fixture := archiveDirectory(t, c.layout.Directory)
+	checkRecoveredFixture(t, fixture)
+	saveFixture(t, recoveryDirectory, fixture)
+}
+
+func TestStoredRecoveredFixtures(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, filepath.Join(recoveryDirectory, "cluster-version-*.zip"), checkRecoveredFixture)
+}
+
+func checkRecoveredFixture(t *testing.T, fixture []byte) {
+	c := newCluster(t, devcluster.Options{DataDirectory: extractFixture(t, fixture)})
+	c.startNodes(3)
+	c.checkBookings("common", "recovered")
+	c.discardReplicas(1, "omitted")
+}
