@@ -238,7 +238,8 @@ func TestRecoverEndsTheWaitForADeadMember(t *testing.T) {
 	c.killNodes(0, 1)
 	checkNoError(t, c.Restart(1))
 	c.waitForStatusText(2, "site-02/shard-1 on site-02-node-1: waiting for site-01-node-1\n")
-	runCommand(t, 0, "recover", "--lost", c.Nodes[0].Name, "--url", c.Nodes[1].URL)
+	c.waitForStatusText(2, "--apply` continues the waiting groups, and loses no commit")
+	runCommand(t, 0, "recover", "--lost", c.Nodes[0].Name, "--apply", "--url", c.Nodes[1].URL)
 	bookings.waitForProgress()
 	bookings.checkBookings(1)
 }
