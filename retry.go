@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -86,21 +85,22 @@ func (r *retrier) awaitRetry(ctx context.Context, err error) error {
 	}
 	r.lastErr = err
 	retryAfter := txerror.Convert(err).RetryAfter
-	if r.failureCount == r.maxAttempts || r.isConflictFinal(err) || (r.maxRetryAfter > 0 && retryAfter > r.maxRetryAfter) || !r.waitForBackoff(ctx, err) {
+	if r.failureCount == r.maxAttempts || r.isConflictFinal(ctx, err) || (r.maxRetryAfter > 0 && retryAfter > r.maxRetryAfter) || !r.waitForBackoff(ctx, err) {
 		return r.getFinalError(ctx, err)
 	}
 	return nil
 }
 
 // isConflictFinal reports whether err is a conflict and conflictTimeout has passed since the first one.
-func (r *retrier) isConflictFinal(err error) bool {
+func (r *retrier) isConflictFinal(ctx context.Context, err error) bool {
 	if r.conflictTimeout <= 0 || !errors.Is(err, ErrConflict) {
 		return false
 	}
+	now := hosting.GetRetryClock(ctx).GetTime()
 	if r.firstConflictTime.IsZero() {
-		r.firstConflictTime = time.Now()
+		r.firstConflictTime = now
 	}
-	return time.Since(r.firstConflictTime) >= r.conflictTimeout
+	return now.Sub(r.firstConflictTime) >= r.conflictTimeout
 }
 
 // waitForBackoff reports whether the delay after err passed before ctx ended and before its response margin.
@@ -110,7 +110,8 @@ func (r *retrier) waitForBackoff(ctx context.Context, err error) bool {
 		limit = max(limit, r.budget.addWaiter())
 		defer r.budget.removeWaiter()
 	}
-	delay := txerror.Convert(err).RetryAfter + rand.N(limit)
+	retryClock := hosting.GetRetryClock(ctx)
+	delay := txerror.Convert(err).RetryAfter + retryClock.DrawJitter(limit)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Value(hosting.RemoteCallerKey{}) != nil {
 		remainingTime := time.Until(deadline)
 		r.responseMargin = max(r.responseMargin, min(remainingTime/responseMarginDivisor, maxResponseMargin))
@@ -118,14 +119,7 @@ func (r *retrier) waitForBackoff(ctx context.Context, err error) bool {
 			return false
 		}
 	}
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return retryClock.Sleep(ctx, delay)
 }
 
 func (r *retrier) getFinalError(ctx context.Context, err error) error {

@@ -262,7 +262,14 @@ func (d *Driver) sendQuote(ctx context.Context, from *home, query freight.Query)
 
 // recordSample completes sample from the answer and records it.
 func (d *Driver) recordSample(sample measure.Sample, result freight.Result, err error) {
-	sample.Finished, sample.IsRetried = time.Since(d.start), result.AttemptCount > 1
+	sample.Finished = time.Since(d.start)
+	ClassifyAnswer(&sample, result, err)
+	d.Recorder.Record(sample)
+}
+
+// ClassifyAnswer sets the fields of sample that say how its operation ended.
+func ClassifyAnswer(sample *measure.Sample, result freight.Result, err error) {
+	sample.IsRetried = result.AttemptCount > 1
 	switch {
 	case err == nil:
 		sample.IsRejected = result.Status == freight.StatusRejected
@@ -273,5 +280,4 @@ func (d *Driver) recordSample(sample measure.Sample, result freight.Result, err 
 	default:
 		sample.Failure = txerror.Convert(err).Code.String()
 	}
-	d.Recorder.Record(sample)
 }

@@ -40,13 +40,20 @@ var exhaustedOperations = [...]measure.Operation{
 	workload.OperationRepeat: measure.ExhaustedRepeat,
 }
 
+// NewSample returns the sample of an event that has not been sent.
+func NewSample(event workload.Event) measure.Sample {
+	sample := measure.Sample{Operation: measuredOperations[event.Operation], Scheduled: event.At, Index: event.Index, Home: event.Home}
+	if event.IsExhausted {
+		sample.Operation = exhaustedOperations[event.Operation]
+	}
+	return sample
+}
+
 // prepareEvent returns the sample of event, and its booking if it has one.
 func (w *worker) prepareEvent(event workload.Event) (sample measure.Sample, booking freight.Booking) {
-	sample = measure.Sample{Operation: measuredOperations[event.Operation], Scheduled: event.At, Index: event.Index, Home: event.Home}
+	sample = NewSample(event)
 	if w.isProbe {
 		sample.Operation = measure.Probe
-	} else if event.IsExhausted {
-		sample.Operation = exhaustedOperations[event.Operation]
 	}
 	if event.Operation != workload.OperationQuote && event.Operation != workload.OperationCancel {
 		booking = w.builder.BuildBooking(event.Index)

@@ -58,6 +58,13 @@ func (l *Ledger) LoadInventory(ctx context.Context, clients []*freight.Client, l
 	})
 }
 
+// AssumeNewInventory replaces LoadInventory for a caller that has created every record itself.
+func (l *Ledger) AssumeNewInventory() {
+	for id := range l.baseQuantities {
+		l.baseQuantities[id] = l.source.GetQuantity(workload.RecordID(id))
+	}
+}
+
 // AdoptState follows LoadInventory for a workload whose names are not fresh. It treats the stored
 // bookings, which must be part of the workload, as acknowledged, and notes the windows that other
 // bookings hold. log may be nil.

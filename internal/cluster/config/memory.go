@@ -41,8 +41,8 @@ func (t *Tuning) fitMemory(limitBytes uint64, replicaCount int) {
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, uint32(scaleSize(defaults.CheckpointBytes, replicaScale)))
 }
 
-// getDefaultExecutorCount leaves one processor to the loop. Each executor has limits of its own, so memory bounds the count too.
-func getDefaultExecutorCount(processorCount int, limitBytes uint64) int {
+// GetDefaultExecutorCount leaves one processor to the loop. Each executor has limits of its own, so memory bounds the count too.
+func GetDefaultExecutorCount(processorCount int, limitBytes uint64) int {
 	affordableCount := int(min(limitBytes/(referenceMemoryBytes/ident.MinExecutorCount), ident.MaxExecutorCount))
 	// Two of the first four executors are idle until the node takes over a shard. The fifth is for snapshots.
 	count := processorCount - 1

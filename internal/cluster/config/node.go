@@ -238,7 +238,7 @@ func (n *Node) validateRetention() error {
 
 func (n *Node) validateTuning() error {
 	n.Tuning.TickInterval = cmp.Or(n.Tuning.TickInterval, Duration{getDefaultTickInterval()})
-	n.Tuning.ExecutorCount = cmp.Or(n.Tuning.ExecutorCount, getDefaultExecutorCount(runtime.GOMAXPROCS(0), resource.GetMemoryLimit()))
+	n.Tuning.ExecutorCount = cmp.Or(n.Tuning.ExecutorCount, GetDefaultExecutorCount(runtime.GOMAXPROCS(0), resource.GetMemoryLimit()))
 	n.Tuning.ParallelUtilization = cmp.Or(n.Tuning.ParallelUtilization, defaultParallelUtilization)
 	n.Tuning.MaxClientStreams = cmp.Or(n.Tuning.MaxClientStreams, defaultMaxClientStreams)
 	n.Tuning.ClientIOTimeout = cmp.Or(n.Tuning.ClientIOTimeout, Duration{defaultClientIOTimeout})

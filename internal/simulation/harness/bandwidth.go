@@ -73,7 +73,9 @@ func (n *Node) SetByteRate(byteRate int) { n.shaper.byteRate = byteRate }
 // GetSentBytes returns the size of all frames that the node has sent.
 func (n *Node) GetSentBytes() (byteCount int) {
 	for _, link := range n.cluster.links[n.id-1] {
-		byteCount += link.sentBytes
+		if link != nil {
+			byteCount += link.sentBytes
+		}
 	}
 	return byteCount
 }

@@ -24,8 +24,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// maxEventsPerMillisecond detects an engine or a task that spins.
-const maxEventsPerMillisecond = 200_000
+// maxEventsPerMillisecond, for each nodesPerEventLimit nodes, detects an engine or a task that spins.
+const maxEventsPerMillisecond, nodesPerEventLimit = 200_000, 25
 
 // Config describes a Cluster.
 type Config struct {
@@ -46,6 +46,8 @@ type Config struct {
 	TaskLatency time.Duration
 	// OnCommit is the engines' engine.Config.OnCommit. It may be nil.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
+	// OnSend, if not nil, receives each frame that a node writes to a connection. It must not keep frame.
+	OnSend func(from, to ident.NodeID, frame []byte)
 	// Trace receives the engines' logs and the lines of Tracef. It may be nil.
 	Trace io.Writer
 }
@@ -57,7 +59,8 @@ type Cluster struct {
 	// tokenRandom draws the tokens of the disks.
 	tokenRandom *rand.Rand
 	nodes       []*Node
-	links       [][]*Link
+	// links has nil for a link that has not been used.
+	links [][]*Link
 
 	now        time.Duration
 	events     eventQueue
@@ -92,15 +95,12 @@ func (c *Cluster) AddNode(layout *topology.Topology) *Node {
 
 func (c *Cluster) addNode(layout *topology.Topology, getRoundTrip func(from, to int) time.Duration) *Node {
 	added := newNode(c, ident.NodeID(len(c.nodes)+1), layout)
-	c.nodes, c.links = append(c.nodes, added), append(c.links, nil)
-	addLink := func(from, to *Node) {
-		roundTrip := getRoundTrip(layout.GetNode(from.id).Site, layout.GetNode(to.id).Site)
-		c.links[from.id-1] = append(c.links[from.id-1], &Link{from: from, to: to, delay: max(roundTrip/2, minLinkDelay)})
+	added.getLinkDelay = func(from, to ident.NodeID) time.Duration {
+		return max(getRoundTrip(layout.GetNode(from).Site, layout.GetNode(to).Site)/2, minLinkDelay)
 	}
-	for _, other := range c.nodes {
-		if addLink(added, other); other != added {
-			addLink(other, added)
-		}
+	c.nodes, c.links = append(c.nodes, added), append(c.links, make([]*Link, len(c.nodes)))
+	for index, other := range c.nodes {
+		c.links[index] = append(c.links[index], nil)
 		if other.process != nil {
 			other.process.connections = append(other.process.connections, nil)
 		}
@@ -123,7 +123,13 @@ func (c *Cluster) GetNodes() []*Node { return c.nodes }
 func (c *Cluster) GetNode(id ident.NodeID) *Node { return c.nodes[id-1] }
 
 // GetLink returns the link that carries frames in one direction.
-func (c *Cluster) GetLink(from, to ident.NodeID) *Link { return c.links[from-1][to-1] }
+func (c *Cluster) GetLink(from, to ident.NodeID) *Link {
+	link := &c.links[from-1][to-1]
+	if *link == nil {
+		*link = &Link{from: c.GetNode(from), to: c.GetNode(to), delay: c.GetNode(max(from, to)).getLinkDelay(from, to)}
+	}
+	return *link
+}
 
 // GetTime returns the true simulated time, which no node can read.
 func (c *Cluster) GetTime() time.Duration { return c.now }
@@ -212,8 +218,8 @@ func (c *Cluster) executeEvent(next *event) {
 	c.eventCount++
 	if c.now-c.spinTime >= time.Millisecond {
 		c.spinTime, c.spinEventCount = c.now, c.eventCount
-	} else if c.eventCount-c.spinEventCount > maxEventsPerMillisecond {
-		c.Failf("more than %d events ran within one millisecond", maxEventsPerMillisecond)
+	} else if limit := maxEventsPerMillisecond * max(len(c.nodes)/nodesPerEventLimit, 1); c.eventCount-c.spinEventCount > uint64(limit) {
+		c.Failf("more than %d events ran within one millisecond", limit)
 	}
 	c.updateHash(uint64(c.now))
 	next.action()

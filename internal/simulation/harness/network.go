@@ -139,6 +139,9 @@ func (p *process) sendFrame(peer ident.NodeID, frame []byte) {
 	if p.connections[peer-1] == nil && !link.dialPeer() {
 		return
 	}
+	if c.config.OnSend != nil {
+		c.config.OnSend(p.node.id, peer, frame)
+	}
 	p.chargeFrame(len(frame))
 	link.queueFrame(p.connections[peer-1], bytes.Clone(frame))
 }

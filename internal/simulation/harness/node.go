@@ -34,8 +34,10 @@ type Node struct {
 	id      ident.NodeID
 	// topology is that of the node's cluster file.
 	topology *topology.Topology
-	clock    Clock
-	disk     *memdisk.Disk
+	// getLinkDelay returns the one-way delay between this node and one with a lower ID, in either order.
+	getLinkDelay func(from, to ident.NodeID) time.Duration
+	clock        Clock
+	disk         *memdisk.Disk
 	// stalledUntil is the simulated time before which no disk write completes.
 	stalledUntil time.Duration
 	// storeStalledUntil is the same for the store alone.

@@ -24,6 +24,8 @@ type Processor struct {
 	MessageCost, CallCost, TaskCost time.Duration
 	// IsSingleCore makes the loop and the executors run in turn. Otherwise each has a core.
 	IsSingleCore bool
+	// Cores, unless nil, limits the threads that run at once, together with those of the other nodes that have it.
+	Cores *Cores
 }
 
 // SetProcessor applies to the node's later work, also after a restart.
@@ -68,7 +70,7 @@ func (p *process) chargeFrame(byteCount int) {
 	n := p.node
 	cost := n.processor.FrameCost + n.processor.KibibyteCost*time.Duration(byteCount)/1024
 	n.loopBusyTime += cost
-	p.loopFreeAt = max(p.loopFreeAt, n.cluster.now) + cost
+	p.loopFreeAt = n.processor.Cores.reserveTime(max(p.loopFreeAt, n.cluster.now), cost)
 }
 
 // chargeExecutor starts up to maxTaskCount tasks of an executor, and charges it for those and for its input since the
@@ -89,9 +91,12 @@ func (p *process) chargeExecutor(index, maxTaskCount int, isOnLoop bool) {
 		return
 	}
 	n.executorBusyTimes[index] += cost
-	p.executorFreeAt[index] = max(p.executorFreeAt[index], n.cluster.now) + cost
+	start := max(p.executorFreeAt[index], n.cluster.now)
 	if isOnLoop {
-		p.executorFreeAt[index] = max(p.executorFreeAt[index], p.loopFreeAt+cost)
+		start = max(start, p.loopFreeAt)
+	}
+	p.executorFreeAt[index] = n.processor.Cores.reserveTime(start, cost)
+	if isOnLoop {
 		p.loopFreeAt = p.executorFreeAt[index]
 	}
 }

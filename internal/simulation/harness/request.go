@@ -12,6 +12,8 @@ type Call struct {
 	process  *process
 	ticket   engine.Ticket
 	response protocol.Response
+	// isAbandoned reports that the client no longer waits for the node's response.
+	isAbandoned bool
 }
 
 // Submit sends request to the node. A stopped or paused node refuses it with Unavailable. If the node
@@ -38,6 +40,9 @@ func (n *Node) Submit(request *protocol.Request) *Call {
 }
 
 func (c *Call) finishCall(response protocol.Response) {
+	if c.isAbandoned {
+		return
+	}
 	if c.isDone {
 		c.cluster.Failf("a request received a second response %+v after %+v", response, c.response)
 		return
@@ -56,5 +61,13 @@ func (c *Call) WaitForResponse() protocol.Response {
 func (c *Call) Cancel() {
 	if !c.isDone && !c.process.isPaused {
 		c.process.engine.Cancel(c.ticket)
+	}
+}
+
+// Abandon ends the call with err, unless it is done, as a client does whose node is silent. The node learns nothing.
+func (c *Call) Abandon(err *txerror.Error) {
+	if !c.isDone {
+		c.finishCall(protocol.Response{Err: err})
+		c.isAbandoned = true
 	}
 }
