@@ -63,6 +63,7 @@ the choice.
 - [What degrades in a long run](long-runs.md)
 - [Loss beyond the promise](loss-beyond-the-promise.md)
 - [Measuring tails, uneven traffic and slow machines](measuring-tails.md)
+- [Message descriptors, the shard map and peer selection](message-descriptors.md)
 - [The runtime's monitor thread](monitor-thread.md)
 - [Mutants beside their tests, compiled once](mutants-compiled-once.md)
 - [Do the hazard tests detect anything?](mutation-run.md)

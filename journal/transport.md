@@ -8,6 +8,8 @@ booking runs.
 
 ## Method
 
+The benchmark was deleted once the choice was made. Commit 412e638 has it.
+
 `GOMAXPROCS=1 go run ./internal/transport/meshbench -duration 3s -mode MODE [-replication]` starts 40 processes on
 loopback with mutual TLS and the standard ring delays. Each sends 0.2 to 5 KB to every peer every 10 ms (405 MB/s in all).
 `-replication` adds 20 to 100 KB to 4 neighbours every 2 to 5 ms (202,000 frames and 3,150 MB/s in all). The figure is user
