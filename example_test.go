@@ -157,13 +157,15 @@ func ExampleTx_RunChild() {
 func ExampleClient_Resume() {
 	// A service that receives a handle works as a subtransaction of its caller's transaction.
 	creditBob := func(ctx context.Context, client *fencetx.Client, handle fencetx.Handle) error {
-		caller, err := client.Resume(handle)
+		child, err := client.Resume(handle)
 		if err != nil {
 			return err
 		}
-		return caller.RunChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
-			return tx.Add(ctx, bob, 60, 0, math.MaxInt64)
-		})
+		defer func() { _ = child.Abort(ctx) }()
+		if err = child.Add(ctx, bob, 60, 0, math.MaxInt64); err == nil {
+			_, err = child.Commit(ctx)
+		}
+		return err
 	}
 
 	ctx := context.Background()
@@ -176,8 +178,12 @@ func ExampleClient_Resume() {
 		log.Fatal(err)
 	}
 	defer func() { _ = session.Abort(ctx) }()
+	var handle fencetx.Handle
 	if err = session.Add(ctx, alice, -60, 0, math.MaxInt64); err == nil {
-		err = creditBob(ctx, client, session.GetHandle())
+		handle, err = session.DelegateChild(ctx)
+	}
+	if err == nil {
+		err = creditBob(ctx, client, handle)
 	}
 	if err == nil {
 		_, err = session.Commit(ctx)

@@ -33,8 +33,10 @@ type Handle string
 // the Session can only abort, because its content is no longer known. After GetHandle or Client.Resume, it fails
 // with CodeOutcomeUnknown unless the coordinator confirms that abort.
 //
-// After GetHandle or Client.Resume, the operations, calls and futures of a Session run in a subtransaction that only its
-// own Commit ends. Until then no other holder of the handle can commit, or use the locks of that work.
+// After GetHandle or Client.Resume, the first operation, call or future of a Session opens a subtransaction that only its
+// own Commit ends. Until then no other holder of the handle can commit.
+//
+// An operation on a subtransaction that has committed fails, and so does the ancestor that has inherited its writes.
 type Session struct {
 	*Tx
 	client   *Client
@@ -46,7 +48,7 @@ type Session struct {
 	caller *auth.Caller
 	// parent is nil for a top-level or resumed Session.
 	parent *Session
-	// failsParent marks a holder's subtransaction, whose failure is also that of parent.
+	// failsParent marks a subtransaction whose failure is also that of parent.
 	failsParent bool
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
@@ -123,6 +125,7 @@ func (c *Client) Resume(handle Handle) (*Session, error) {
 	}
 	s := c.newSession(parsed, nil)
 	s.holder.isShared.Store(true)
+	s.receipts.needsFlush.Store(true)
 	return s, nil
 }
 
@@ -155,13 +158,16 @@ func (s *Session) GetDeadline() time.Duration { return s.deadline }
 func (s *Session) GetContext() context.Context { return s.ctx }
 
 // BeginChild opens a subtransaction. Its Commit passes its writes and locks to s, and its Abort undoes
-// its writes. To let another service work in the transaction, pass it the child's handle.
+// its writes. To let another service work in the transaction, use DelegateChild.
 func (s *Session) BeginChild(ctx context.Context) (*Session, error) {
-	return s.getChildParent().beginChild(ctx, protocol.Request{})
+	return s.beginChild(ctx, protocol.Request{})
 }
 
 // beginChild opens a subtransaction directly below s, with the options in request.
 func (s *Session) beginChild(ctx context.Context, request protocol.Request) (*Session, error) {
+	if err := s.refuseLateOperation(ctx); err != nil {
+		return nil, err
+	}
 	request.Kind = protocol.RequestBeginChild
 	response, err := s.sendOperation(ctx, request)
 	if err != nil {
@@ -185,7 +191,7 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.awaitChildren(ctx)
-	if err := s.commitWork(ctx); err != nil {
+	if err := s.commitBarrier(ctx); err != nil {
 		return 0, err
 	}
 	switch state := s.updateState((*sessionState).beginCommit); state.phase {

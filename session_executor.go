@@ -24,8 +24,8 @@ func (e sessionExecutor) beginBlocking() (end func()) {
 
 func (e sessionExecutor) AccessRecord(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error) {
 	defer e.beginBlocking()()
-	s, err := e.session.openWork(ctx)
-	if err != nil {
+	s := e.session
+	if err := s.prepareOperation(ctx); err != nil {
 		return protocol.Value{}, err
 	}
 	response, err := s.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: shard, Operation: operation})
@@ -55,9 +55,9 @@ func (e sessionExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte
 
 func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
 	defer e.beginBlocking()()
-	s, err := e.session.openWorkForFuture(ctx)
-	if err != nil {
-		return e.session.addFailedChild(err)
+	s := e.session
+	if err := s.prepareOperation(ctx); err != nil {
+		return s.addFailedChild(err)
 	}
 	return s.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
 		if call.IsOperation {
@@ -84,7 +84,7 @@ func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, res
 	for index, child := range children {
 		results[index].Output, results[index].Err = child.(*sessionChild).receiveResult(ctx, calls[index].Decoder)
 	}
-	if err := e.session.getChildParent().flushReceipts(ctx); err != nil {
+	if err := e.session.flushReceipts(ctx); err != nil {
 		for index := range children {
 			results[index].Output, results[index].Err = nil, err
 		}
@@ -93,7 +93,7 @@ func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, res
 
 func (e sessionExecutor) RunChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) error {
 	defer e.beginBlocking()()
-	return e.session.getChildParent().runSubtransaction(ctx, 0, body)
+	return e.session.runSubtransaction(ctx, 0, body)
 }
 
 func (s *Session) runSubtransaction(ctx context.Context, id uint64, body func(context.Context, *Tx) error) error {
@@ -106,9 +106,9 @@ func (s *Session) runSubtransaction(ctx context.Context, id uint64, body func(co
 
 func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
 	defer e.beginBlocking()()
-	s, err := e.session.openWorkForFuture(ctx)
-	if err != nil {
-		return e.session.addFailedChild(err)
+	s := e.session
+	if err := s.prepareOperation(ctx); err != nil {
+		return s.addFailedChild(err)
 	}
 	c := s.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
 		return nil, s.runSubtransaction(ctx, id, detachBody(body))
@@ -119,11 +119,8 @@ func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, b
 
 func (e sessionExecutor) AddFailedChild(ctx context.Context, failure error) hosting.Child {
 	defer e.beginBlocking()()
-	s, err := e.session.openWorkForFuture(ctx)
-	if err != nil {
-		s = e.session
-	}
-	return s.addFailedChild(failure)
+	_ = e.session.prepareOperation(ctx) // failure is the error of the child in any case.
+	return e.session.addFailedChild(failure)
 }
 
 // FailRequirement aborts a transaction that another Session can commit, because that would not learn of the failure.
@@ -144,10 +141,10 @@ func (e sessionExecutor) FailRequirement(ctx context.Context) error {
 
 func (e sessionExecutor) EmitEvent(ctx context.Context, event []byte) error {
 	defer e.beginBlocking()()
-	s, err := e.session.openWork(ctx)
-	if err != nil {
+	s := e.session
+	if err := s.prepareOperation(ctx); err != nil {
 		return err
 	}
-	_, err = s.sendOperation(ctx, protocol.Request{Kind: protocol.RequestEmit, Arguments: bytes.Clone(event)})
+	_, err := s.sendOperation(ctx, protocol.Request{Kind: protocol.RequestEmit, Arguments: bytes.Clone(event)})
 	return err
 }

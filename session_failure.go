@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -39,6 +40,31 @@ func (s *Session) preventCommit(ctx context.Context, failure, operationErr error
 		}
 	}
 	return operationErr
+}
+
+// refuseLateOperation returns nil unless s has committed. It then prevents the commit of the open ancestor that has
+// inherited the writes of s, because they may be only a part of what the caller meant to do.
+func (s *Session) refuseLateOperation(ctx context.Context) error {
+	if s.getState().phase != sessionCommitted {
+		return nil
+	}
+	heir := s
+	for heir.parent != nil && heir.getState().phase == sessionCommitted {
+		heir = heir.parent
+	}
+	switch state := heir.getState(); {
+	case state.phase != sessionCommitted:
+		return heir.preventCommit(ctx, nesting.ErrLateOperation, ErrAlreadyCommitted)
+	case state.timestamp != 0:
+		return ErrAlreadyCommitted
+	}
+	// heir is a resumed subtransaction. The coordinator refuses this request, and fails the ancestor for it.
+	request := protocol.Request{Kind: protocol.RequestBeginChild}
+	response, err := heir.sendUntilDecided(context.WithoutCancel(ctx), request, abortTimeout, nil)
+	if response.Outcome == protocol.OutcomeAborted || errors.Is(err, ErrInvalidArgument) {
+		return ErrAlreadyCommitted
+	}
+	return newSharedHandleError(err)
 }
 
 // confirmAbort aborts s, and returns an error unless no holder of its handle can commit its writes.

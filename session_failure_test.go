@@ -34,10 +34,15 @@ func testOtherHolderCommitsLostOperation(t *testing.T) {
 	virtualtest.RunStep(t, "resumed session", func(t *testing.T) {
 		first, second, _ := newKeys(t)
 		client, p := dialThroughProxy(t)
-		resumed := resumeSession(t, client, beginWithWrite(ctx, t, other, first).GetHandle())
+		owner := beginWithWrite(ctx, t, other, first)
+		resumed := resumeSession(t, client, owner.GetHandle())
 		checkError(t, loseWrite(p, resumed, second), fencetx.ErrOutcomeUnknown)
 		_, err := resumed.Commit(ctx)
 		checkError(t, err, fencetx.ErrOutcomeUnknown)
+		// The proxy drops only responses, so the abort arrives, and these reads wait for it.
+		checkCounters(ctx, t, other, map[fencetx.Key]int64{first: absent, second: absent})
+		_, err = owner.Commit(ctx)
+		checkError(t, err, fencetx.ErrAborted)
 	})
 	virtualtest.RunStep(t, "confirmed abort", func(t *testing.T) {
 		balance, _, _ := newKeys(t)
@@ -106,6 +111,10 @@ func testOtherHolderCommitsLostOperation(t *testing.T) {
 			if err == nil || errors.Is(err, fencetx.ErrOutcomeUnknown) != isSharedFirst || (session.GetHandle() != "") != isSharedFirst {
 				t.Errorf("the lost write returned %v, and the handle is %q", err, session.GetHandle())
 			}
+			if _, err = session.Commit(ctx); err == nil {
+				t.Error("the owner committed after a lost write")
+			}
+			checkCounters(ctx, t, other, map[fencetx.Key]int64{first: absent, second: absent})
 		})
 	}
 }
@@ -117,6 +126,6 @@ func testUnknownHandleReadsAsAbsent(t *testing.T) {
 	key, _, _ := newKeys(t)
 	client := cluster.Dial(0)
 	handle := beginWithWrite(ctx, t, client, key).GetHandle()
-	_, err := resumeSession(t, client, handle[:len(handle)-10]+"AAAAAAAA"+handle[len(handle)-2:]).GetCounter(ctx, key)
+	_, err := resumeSession(t, client, alterToken(t, handle)).GetCounter(ctx, key)
 	checkError(t, err, fencetx.ErrAborted)
 }

@@ -14,15 +14,16 @@ import (
 
 // holderState is the part of a Session that concerns the other holders of its handle.
 //
-// Invariant: once the handle is shared, each operation, call and future of the Session starts in work, whose handle
-// nobody else has. The coordinator refuses a commit of the shared handle while work is open, and aborts it if work has
-// failed. Only this Session knows which errors its code has read, and so only its Commit ends work.
+// Invariant: once the handle is shared, each operation, call and future of the Session starts while barrier is open. The
+// coordinator refuses a commit of the shared handle until barrier has ended, and aborts it if barrier has failed. Only
+// this Session knows which errors its code has read, and so only its Commit ends barrier.
 type holderState struct {
 	isShared atomic.Bool
-	// shareMutex is held during GetHandle, and openMutex while work opens.
+	// shareMutex is held during GetHandle, and openMutex while barrier opens.
 	shareMutex, openMutex requestLock
-	// work is the holder's subtransaction. It is nil before its first operation and after its commit.
-	work atomic.Pointer[Session]
+	// barrier is an empty subtransaction whose handle nobody else has. It is nil before the holder's first operation and
+	// after its commit. Operations run beside it, so that all descendants of the handle can use their locks.
+	barrier atomic.Pointer[Session]
 }
 
 // GetHandle returns the handle that Client.Resume and the transaction service accept. Another holder can commit the work
@@ -40,11 +41,27 @@ func (s *Session) GetHandle() Handle {
 	return Handle(protocol.EncodeHandle(s.handle))
 }
 
+// DelegateChild opens a subtransaction for another service, and returns its handle. Until that service has called
+// Client.Resume and Commit, the Commit of s fails, also if none of the service's requests has arrived. If the service
+// aborts, s can only abort. To survive that, call DelegateChild on a Session from BeginChild.
+func (s *Session) DelegateChild(ctx context.Context) (Handle, error) {
+	child, err := s.beginChild(ctx, protocol.Request{FailsParent: true})
+	if err != nil {
+		return "", err
+	}
+	handle := child.GetHandle()
+	if err := context.Cause(child.ctx); err != nil {
+		return "", err
+	}
+	child.cancel(nil)
+	return handle, nil
+}
+
 // shareHandle returns nil once the coordinator knows all that another holder's commit must not omit.
 func (s *Session) shareHandle() error {
 	ctx := auth.WithCaller(s.ctx, s.caller)
 	for _, session := range []*Session{s.parent, s} {
-		// A resumed Session has no child of its own that awaits a receipt.
+		// A resumed Session has flushed each receipt already.
 		if session != nil && session.caller != nil {
 			session.receipts.needsFlush.Store(true)
 			_ = session.flushReceipts(ctx) // An error has prevented the commit of session.
@@ -53,9 +70,7 @@ func (s *Session) shareHandle() error {
 	s.holder.isShared.Store(true)
 	hasUnfinishedWork := s.blockedCount.Load() > 0 || slices.ContainsFunc(s.listChildren(), (*sessionChild).mayFailParent)
 	if hasUnfinishedWork && s.getState().phase == sessionOpen {
-		openContext, cancel := s.extendContext(ctx)
-		defer cancel()
-		if _, err := s.openWork(openContext); err != nil {
+		if err := s.openBarrier(ctx); err != nil {
 			s.recordFailure(err)
 		}
 	}
@@ -67,48 +82,48 @@ func (s *Session) shareHandle() error {
 	return err
 }
 
-// openWork returns the Session in which an operation of s runs: s itself or, if s is shared, the holder's subtransaction.
-func (s *Session) openWork(ctx context.Context) (*Session, error) {
-	if !s.holder.isShared.Load() {
-		return s, nil
+// prepareOperation precedes each operation, call and future of s. If s is shared, it opens the barrier. If the
+// coordinator is unreachable or overloaded, s can then only abort. A limit fails only the operation.
+func (s *Session) prepareOperation(ctx context.Context) error {
+	if err := s.refuseLateOperation(ctx); err != nil || !s.holder.isShared.Load() {
+		return err
 	}
-	s.holder.openMutex.Lock()
-	defer s.holder.openMutex.Unlock()
-	if work := s.holder.work.Load(); work != nil {
-		return work, nil
+	err := s.openBarrier(ctx)
+	if err != nil && s.ctx.Err() == nil && !errors.Is(err, ErrInvalidArgument) {
+		return s.preventCommit(auth.WithCaller(ctx, s.getCaller(ctx)), err, err)
 	}
-	work, err := s.beginChild(ctx, protocol.Request{FailsParent: true})
-	s.holder.work.Store(work)
-	return work, err
+	return err
 }
 
-// openWorkForFuture is openWork for a child whose error may stay unread, so it also opens the subtransaction after ctx
-// has ended. If the coordinator is unreachable or overloaded, s can only abort. A limit fails only that child.
-func (s *Session) openWorkForFuture(ctx context.Context) (*Session, error) {
-	if parent := s.getChildParent(); !parent.holder.isShared.Load() {
-		return parent, nil
+// openBarrier also works after ctx has ended, because the error of the operation may stay unread.
+func (s *Session) openBarrier(ctx context.Context) error {
+	s.holder.openMutex.Lock()
+	defer s.holder.openMutex.Unlock()
+	if s.holder.barrier.Load() != nil {
+		return nil
 	}
 	ctx, cancel := s.extendContext(ctx)
 	defer cancel()
-	work, err := s.openWork(ctx)
-	if err != nil && s.ctx.Err() == nil && !errors.Is(err, ErrInvalidArgument) {
-		return nil, s.preventCommit(ctx, err, err)
-	}
-	return work, err
+	barrier, err := s.beginChild(ctx, protocol.Request{FailsParent: true})
+	s.holder.barrier.Store(barrier)
+	return err
 }
 
-// getChildParent returns the holder's subtransaction if that is open, so that a new child can use its locks, and else s.
-func (s *Session) getChildParent() *Session { return cmp.Or(s.holder.work.Load(), s) }
-
-// commitWork commits the holder's subtransaction. It returns only an error that leaves s open. Any other has failed s.
-func (s *Session) commitWork(ctx context.Context) error {
-	work := s.holder.work.Load()
-	if work == nil || s.getState().phase != sessionOpen {
+// commitBarrier lets any holder commit. It returns only an error that leaves s open. Any other has failed s.
+func (s *Session) commitBarrier(ctx context.Context) error {
+	s.holder.openMutex.Lock()
+	defer s.holder.openMutex.Unlock()
+	barrier := s.holder.barrier.Load()
+	if barrier == nil || s.getState().phase != sessionOpen {
 		return nil
 	}
-	_, err := work.Commit(ctx)
+	// An operation may have started while Commit waited for the children.
+	if err := s.checkPendingOperations(); err != nil {
+		return err
+	}
+	_, err := barrier.Commit(ctx)
 	if err == nil {
-		s.holder.work.Store(nil)
+		s.holder.barrier.Store(nil)
 	}
 	if s.getState().phase != sessionOpen {
 		return nil
@@ -116,10 +131,14 @@ func (s *Session) commitWork(ctx context.Context) error {
 	return err
 }
 
+// getCaller returns the caller of a request that s makes for itself.
+func (s *Session) getCaller(ctx context.Context) *auth.Caller {
+	return cmp.Or(s.caller, auth.GetCaller(ctx))
+}
+
 // extendContext returns the context of a request that s makes for itself. It outlasts ctx by abortTimeout.
 func (s *Session) extendContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	caller := cmp.Or(s.caller, auth.GetCaller(ctx))
-	extended, cancel := context.WithTimeout(auth.WithCaller(s.ctx, caller), commitTimeout)
+	extended, cancel := context.WithTimeout(auth.WithCaller(s.ctx, s.getCaller(ctx)), commitTimeout)
 	stop := context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, cancel) })
 	return extended, func() {
 		stop()

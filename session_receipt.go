@@ -76,7 +76,7 @@ func (s *Session) flushReceipts(ctx context.Context) error {
 	if err := s.sendReceipts(flushContext, ids); err == nil {
 		s.receipts.confirmIDs(endIndex)
 	} else if s.ctx.Err() == nil {
-		return s.failAfterLostResult(auth.WithCaller(ctx, s.caller), err)
+		return s.failAfterLostResult(auth.WithCaller(ctx, s.getCaller(ctx)), err)
 	}
 	return nil
 }

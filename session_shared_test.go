@@ -372,20 +372,23 @@ func testSharedSessionCommitsAtDepthLimit(t *testing.T) {
 	session := beginWithWrite(ctx, t, cluster.GetClient(0), key)
 	sessions := []*fencetx.Session{session}
 	for range fencetx.MaxDepth {
+		// Sharing costs no level, so the last of these operations is at the limit.
+		session.GetHandle()
+		requireNoError(t, session.Add(ctx, key, 1, 0, 99))
 		child, err := session.BeginChild(ctx)
 		requireNoError(t, err)
 		session, sessions = child, append(sessions, child)
 	}
 	session.GetHandle()
 	batch := session.NewBatch()
-	batch.QueueAdd(key, 1, 0, 9)
+	batch.QueueAdd(key, 1, 0, 99)
 	batch.Run(ctx)
 	checkError(t, batch.GetError(0), fencetx.ErrInvalidArgument)
 	for _, openSession := range slices.Backward(sessions) {
 		_, err := openSession.Commit(ctx)
 		requireNoError(t, err)
 	}
-	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1})
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{key: 1 + fencetx.MaxDepth})
 }
 
 func TestResumedSessionCommitsAfterCancel(t *testing.T) {

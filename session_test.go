@@ -58,6 +58,15 @@ func testForeignHandle(ctx context.Context, t *testing.T, cluster *fencetxtest.C
 	}
 }
 
+// alterToken changes the half of the token that tells the handles of one transaction apart.
+func alterToken(t *testing.T, handle fencetx.Handle) fencetx.Handle {
+	t.Helper()
+	parsed, err := protocol.ParseHandle(string(handle))
+	requireNoError(t, err)
+	copy(parsed.Token[8:], "altered")
+	return fencetx.Handle(protocol.EncodeHandle(parsed))
+}
+
 func resumeSession(t *testing.T, client *fencetx.Client, handle fencetx.Handle) *fencetx.Session {
 	t.Helper()
 	session, err := client.Resume(handle)
@@ -171,10 +180,8 @@ func testInvalidHandles(ctx context.Context, t *testing.T, cluster *fencetxtest.
 	_, err = client.Begin(ctx, fencetx.WithSnapshot())
 	checkError(t, err, fencetx.ErrInvalidArgument)
 
-	// The end of a handle is its random token.
 	session := beginWithWrite(ctx, t, client, key)
-	handle := session.GetHandle()
-	altered := resumeSession(t, client, handle[:len(handle)-10]+"AAAAAAAA"+handle[len(handle)-2:])
+	altered := resumeSession(t, client, alterToken(t, session.GetHandle()))
 	checkError(t, altered.PutCounter(ctx, key, 2), &fencetx.Error{Code: fencetx.CodeAborted, Reason: "unknown_handle"})
 	checkError(t, altered.Abort(ctx), fencetx.ErrNotFound)
 	commitSession(ctx, t, session)

@@ -58,6 +58,7 @@ the choice.
 - [A key's digest that cannot decide](inconclusive-key-digests.md)
 - [Independent check](independent-check.md)
 - [Queued effects, assertions and poison](invariants.md)
+- [Late and unannounced work of a client](late-work-of-a-client.md)
 - [The Go library and its client](library-api.md)
 - [Lock slots](lock-slots.md)
 - [What degrades in a long run](long-runs.md)

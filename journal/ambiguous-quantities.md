@@ -13,3 +13,6 @@ That entry shows why: a correct file and a mistaken one can have the same bytes.
 
 The last rule reads one row, and no name or unit. 8 correct files of the tests, which the guesses accepted, are now refused with a
 message that gives three remedies. The earlier refusal of `12,50` in a file with omitted cells stays, without its list of currencies.
+
+A first version exempted `1, 200`, and rows whose last column is `id` or whose `kind` follows the quantity, where the second reading seemed invalid.
+An author can also omit a cell in the middle of a row, so `quantity,note,id` with `1,200,V1` loaded a 1. The rule now ignores the order of the columns and spaces.

@@ -34,7 +34,7 @@ A first guess was that an open child suffices. A child can also abort by itself,
 The rule covers the owner after `GetHandle`. Freight's holds read the handle only to renew it, and another node commits them, so they now use `Session.Renew`.
 A first version also recorded a refused `BeginChild`. A shared Go session at the depth limit then aborted after an error that it had read, so a refusal is only the operation's error.
 
-No protocol can make a coordinator wait for a holder of which it has heard nothing. None of that holder's work commits, and its own `Commit` fails if it has an unread error. An owner that passes a child's handle closes that gap.
+The operations later moved out of that child, which now stays empty: see [late and unannounced work](late-work-of-a-client.md).
 
 Go's `Session` had four flags, two commit counters, two errors and an outcome. `sessionState` now has one phase and one error.
 

@@ -76,7 +76,7 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 	for _, content := range []string{
 		"kind,site,id,quantity,price\nvoyage,site-01,V1,\"5\",200\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,price\n\r\nvoyage,site-01,V1,5,\"200\"\nberth,site-01,\"B\r1\",,\n",
-		"kind,site,id,quantity,price\nvoyage, site-01, V1, 5, 200\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,id,quantity,price\nvoyage, site-01, V1, 5, 2000\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,price\nvoyage,site-01,V1,5,2000\nberth,site-01,\"B\r1\",,\n",
 		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,\"200 TEU\"\nberth,site-01,\"B\r1\",,late\n",
 		"kind,site,id,quantity,type\nvoyage,site-01,V1,5,40HC\nberth,site-01,\"B\r1\",,\n",
@@ -84,8 +84,8 @@ func TestReadKeepsNumericColumnsAndQuotedLineEnds(t *testing.T) {
 		"kind,site,id,quantity,date\nvoyage,site-01,V1,5,3 March\nberth,site-01,\"B\r1\",,\n",
 		"kind;site;id;quantity;price\nvoyage;site-01;V1;5;200\nberth;site-01;\"B\r1\";;\n",
 		"kind,site,id,price,quantity\nvoyage,site-01,V1,200,5\nberth,site-01,\"B\r1\",,\n",
-		"kind,site,quantity,price,id\nvoyage,site-01,5,200,V1\nberth,site-01,,,\"B\r1\"\n",
-		"id,quantity,price,kind,site,note\nV1,5,200,voyage,site-01,late\n\"B\r1\",,,berth,site-01,\n",
+		"kind,site,quantity,price,id\nvoyage,site-01,5,2000,V1\nberth,site-01,,,\"B\r1\"\n",
+		"id,quantity,price,kind,site,note\nV1,5,2000,voyage,site-01,late\n\"B\r1\",,,berth,site-01,\n",
 		"kind,site,id,quantity,metres\nvoyage,site-01,V1,5,\nberth,site-01,\"B\r1\",1,350\n",
 	} {
 		if items, err := Read(strings.NewReader(content), sites); err != nil || !slices.Equal(items, expected) {
@@ -105,6 +105,12 @@ func TestReadRefusesDigitGroupBeforeAnyColumn(t *testing.T) {
 		"kind,site,id,quantity,note\nvoyage,site-01,V1,5,200 TEU\nberth,site-01,\"B\r1\",,8000 TEU\n",
 		"kind,site,id,quantity,note number,owner\nvoyage,site-01,V1,5,200,\nberth,site-01,\"B\r1\",,,\n",
 		"kind,site,id,quantity,vessel,owner\nvoyage,site-01,V,1,20,000\n",
+		"kind,site,id,quantity,price\nvoyage, site-01, V1, 5, 200\nberth,site-01,\"B\r1\",,\n",
+		"kind,site,quantity,price,id\nvoyage,site-01,5,200,V1\nberth,site-01,,,\"B\r1\"\n",
+		"id,quantity,price,kind,site,note\nV1,5,200,voyage,site-01,late\n\"B\r1\",,,berth,site-01,\n",
+		"kind,site,id,quantity,note\nvoyage,site-01,V,1 ,200\n",
+		"kind,site,id,quantity,note,owner\nvoyage,site-01,V,1,\u00a020, 000\n",
+		"kind,site,quantity,id\nvoyage,site-01,1,200\n",
 		"kind,site,id,quantity,vessel,owner\nvoyage,site-01,V,1,200,\nvoyage,site-01,W,500,Aurora,port\n",
 		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200pcs\nvoyage,site-01,W,500\n",
 		"kind,site,id,quantity,vessel\nvoyage,site-01,V,1,200 TEU\nvoyage,site-01,W,500,Aurora\n",

@@ -7,12 +7,15 @@ import (
 	"regexp"
 )
 
+const spacedComma = `[\pZ\t]*,[\pZ\t]*`
+
 // Both patterns match a row's source text from its quantity on, so a quote around either cell prevents a match.
 var (
-	// groupedNumber matches an integer with digit groups, such as 1,200 or 1,20,000.
-	groupedNumber = regexp.MustCompile(`^\pZ*(\+?0*[1-9][0-9]*(,[0-9]{2})*,[0-9]{3})([^0-9]|$)`)
-	// malformedNumber also matches a decimal comma, such as 12,50, and a space after the comma.
-	malformedNumber = regexp.MustCompile(`^\pZ*(\+?[0-9]+,[\pZ\t]*[0-9]{1,3})([^0-9]|$)`)
+	// groupedNumber matches an integer with digit groups, such as 1,200 or 1,20,000, also with spaces around a comma.
+	groupedNumber = regexp.MustCompile(
+		`^\pZ*(\+?0*[1-9][0-9]*(` + spacedComma + `[0-9]{2})*` + spacedComma + `[0-9]{3})([^0-9]|$)`)
+	// malformedNumber also matches a decimal comma, such as 12,50.
+	malformedNumber = regexp.MustCompile(`^\pZ*(\+?[0-9]+` + spacedComma + `[0-9]{1,3})([^0-9]|$)`)
 )
 
 // splitQuantityCheck refuses a row in which an unquoted comma may belong to the quantity. The row's length cannot
@@ -26,7 +29,7 @@ type splitQuantityCheck struct {
 
 // checkRow checks the row that reader has just returned as cells, and whose text is rowSource.
 func (c *splitQuantityCheck) checkRow(line int, cells []string, reader *csv.Reader, rowSource []byte) error {
-	if !c.columns.canSplitQuantity() {
+	if c.columns.separator != ',' || c.columns.quantityColumn < 0 {
 		return nil
 	}
 	c.hasShortRow = c.hasShortRow || len(cells) < c.columns.cellCount
@@ -43,11 +46,6 @@ func (c *splitQuantityCheck) checkRow(line int, cells []string, reader *csv.Read
 		return c.malformedErr
 	}
 	return nil
-}
-
-// canSplitQuantity reports whether a row with an unquoted comma in its quantity could pass for a valid one.
-func (h header) canSplitQuantity() bool {
-	return h.separator == ',' && h.quantityColumn > max(h.kindColumn, h.siteColumn) && h.idColumn != h.columnCount-1
 }
 
 // getCellSource returns the text, with its quotes, from a cell of reader's last row to the end of the line.

@@ -98,7 +98,8 @@ type Request struct {
 	// IsLongRunning lets a call outlast one deadline.
 	IsLongRunning bool
 	// FailsParent makes Handle rollback-only if this operation or call fails, or this subtransaction once it has begun.
-	// A refusal with Overloaded does not count, because the client may repeat the request.
+	// A refusal with Overloaded does not count, because the client may repeat the request. If Handle is a committed
+	// subtransaction, its nearest open ancestor becomes rollback-only.
 	FailsParent bool
 	// ChildID, unless 0, is a client's random name for a call or subtransaction that stays tentative after it
 	// has succeeded. ReceivedIDs names those whose results the client's code has received, in that order. A

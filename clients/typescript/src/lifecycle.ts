@@ -7,6 +7,7 @@ import { inspect } from "node:util";
 import type { Channel } from "./channel.js";
 import { FencetxError, hasAbortedOutcome } from "./errors.js";
 import { Outcome, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
+import { Operation } from "./operation.js";
 import { newAlreadyCommittedError } from "./renewer.js";
 import { convertLostResponse, isUndecidedOnHandle, runWithRetries } from "./retry.js";
 import type { RetryOptions, RetryPolicy } from "./retry.js";
@@ -43,13 +44,13 @@ export class Lifecycle {
   readonly handle: string;
   /** Another process may have the handle, and so may commit it. */
   isShared: boolean;
-  /** The handle of the subtransaction that has this holder's work on a shared handle. Only commit ends it. */
-  workHandle: Promise<string> | undefined;
+  /** The handle of an empty subtransaction that blocks every other holder's commit. Only this holder's commit ends it. */
+  barrierHandle: Promise<string> | undefined;
   readonly #channel: Channel;
   readonly #parent: Lifecycle | undefined;
   readonly #failsParent: boolean;
   readonly #controller = new AbortController();
-  readonly #pendingOperations = new Set<Promise<unknown>>();
+  readonly #pendingOperations = new Set<Operation<unknown>>();
   #state: State = { name: "open" };
   #pendingCommit: Promise<bigint> | undefined;
   #pendingAbort: Promise<FencetxError | undefined> | undefined;
@@ -80,18 +81,56 @@ export class Lifecycle {
   runOperation<Result>(run: () => Promise<Result>): Promise<Result> {
     const { name } = this.#state;
     if (name === "committing" || name === "committed") {
-      // The parent would otherwise commit a part of this child's work.
-      this.#parent?.recordFailure(newLateOperationError());
       // No commit may be left to report the error, so an unhandled one stays an unhandled rejection.
-      return Promise.reject(name === "committed" ? newAlreadyCommittedError() : newLateOperationError());
+      return this.#rejectLateOperation();
     }
     const start = name === "open" ? run() : Promise.reject(this.signal.reason ?? newLateOperationError());
-    const operation = start.catch((error: unknown) => this.#rejectOperation(error));
-    const forgetOperation = () => this.#pendingOperations.delete(operation);
+    const result = start.catch((error: unknown) => this.#rejectOperation(error));
+    const operation: Operation<Result> = new Operation(result, () => void this.#pendingOperations.delete(operation));
     this.#pendingOperations.add(operation);
-    // This also prevents an unhandled rejection, because commit reports the error.
-    void operation.then(forgetOperation, forgetOperation);
     return operation;
+  }
+
+  /** #rejectLateOperation follows the commit request, whose writes may be only a part of the application's work. */
+  async #rejectLateOperation(): Promise<never> {
+    const error = this.#state.name === "committed" ? newAlreadyCommittedError() : newLateOperationError();
+    throw (await this.#failHeir()) ?? error;
+  }
+
+  /** #failHeir fails the open ancestor that inherits the writes. It returns an error if that is not confirmed. */
+  async #failHeir(): Promise<FencetxError | undefined> {
+    const { name } = this.#state;
+    if (name !== "committing" && name !== "committed") {
+      this.recordFailure(newLateOperationError());
+      return this.#confirmAbort();
+    }
+    if (this.#parent !== undefined) {
+      return this.#parent.#failHeir();
+    }
+    // A refused commit leaves this transaction open.
+    await this.#pendingCommit?.catch(() => {});
+    const state = this.#state;
+    if (state.name === "committed" && state.timestamp !== 0n) {
+      // Promise.race and similar code drop the rejection.
+      const problem = "an operation began after its transaction had committed, so only a part of the work may have taken effect";
+      process.emitWarning(`${problem}; await each helper before the commit`, { code: "FENCETX_LATE_OPERATION" });
+      return undefined;
+    }
+    return state.name === "committing" || state.name === "committed" ? this.#reportLateOperation() : this.#failHeir();
+  }
+
+  /** #reportLateOperation sends a request for which the coordinator fails the open ancestor of a committed handle. */
+  async #reportLateOperation(): Promise<FencetxError | undefined> {
+    try {
+      await runWithRetries(abortPolicy, { timeoutMs: abortTimeoutMs }, (attempt) =>
+        this.#channel.sendRequest(method.beginChild, { handle: this.handle, rollbackOnFailure: true }, attempt),
+      );
+      // The commit has not arrived, and the new subtransaction blocks it.
+      return await this.#requestAbort(false);
+    } catch (thrown) {
+      const error = thrown as FencetxError;
+      return hasAbortedOutcome(error) || error.code === "invalid_argument" ? undefined : newUnconfirmedAbortError(error);
+    }
   }
 
   async #rejectOperation(error: unknown): Promise<never> {
@@ -165,7 +204,7 @@ export class Lifecycle {
   async #runCommit(options: RetryOptions): Promise<bigint> {
     if (this.#state.name === "open" || this.#state.name === "committed_by_other") {
       await this.#drainOperations();
-      await this.#commitWork(options);
+      await this.#commitBarrier(options);
     }
     const state = this.#state;
     if (state.name === "committed") {
@@ -189,21 +228,25 @@ export class Lifecycle {
 
   async #drainOperations(): Promise<void> {
     this.#state = { name: "draining" };
-    if (this.#pendingOperations.size > 0) {
-      await Promise.allSettled(this.#pendingOperations);
-      // Code that has awaited an operation may start another, which must prevent the commit.
-      await waitForNextTask();
+    const operations = [...this.#pendingOperations];
+    await Promise.all(operations.map((operation) => operation.end));
+    // Code that has awaited an earlier operation may be about to start another, which must prevent the commit.
+    await waitForNextTask();
+    if (operations.some((operation) => operation.hasContinuation)) {
+      const problem = "the commit began while other code awaited an operation, and that code may have more work";
+      this.recordFailure(new FencetxError("invalid_argument", `${problem}; await each helper before the commit`));
     }
   }
 
-  /** #commitWork commits workHandle. It throws only a refusal that leaves the transaction open. */
-  async #commitWork(options: RetryOptions): Promise<void> {
-    if (this.workHandle === undefined || this.#hasFailed()) {
+  /** #commitBarrier throws only a refusal that leaves the transaction open. */
+  async #commitBarrier(options: RetryOptions): Promise<void> {
+    const handle = await this.barrierHandle?.catch(() => undefined);
+    if (handle === undefined || this.#hasFailed()) {
       return;
     }
     try {
-      await this.#sendCommit(await this.workHandle, options);
-      this.workHandle = undefined;
+      await this.#sendCommit(handle, options);
+      this.barrierHandle = undefined;
     } catch (thrown) {
       const error = thrown as FencetxError;
       if (hasAbortedOutcome(error)) {

@@ -67,6 +67,9 @@ function checkJsonInput(this: Record<string, unknown>, name: string, value: unkn
   if (value === null && types.isDate(this[name])) {
     throw newFieldError(path, "is an invalid Date");
   }
+  if (value === undefined && this[name] !== undefined) {
+    throw newFieldError(path, "has a method toJSON that returns undefined");
+  }
   if (value === undefined && Array.isArray(this)) {
     throw newFieldError(path, "is an undefined element of an array");
   }

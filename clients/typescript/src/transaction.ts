@@ -1,6 +1,6 @@
 // Invariant: an operation whose promise rejects has made its transaction rollback-only, whatever the application does
-// with that promise. A lost result therefore is a definite failure. On a shared handle, each operation runs in this
-// holder's own subtransaction, which no other holder can commit or omit.
+// with that promise. A lost result therefore is a definite failure. On a shared handle, each operation runs while this
+// holder has an open subtransaction, which no other holder can commit or omit.
 
 import { randomBytes } from "node:crypto";
 
@@ -242,6 +242,7 @@ export class Transaction {
 
   /**
    * commit waits for the pending operations, commits, and returns the commit timestamp, which is 0 for a subtransaction.
+   * It aborts if other code still awaits one of those operations, because that code may have more work.
    * A rollback-only transaction aborts, with the code and the reason of its first failure. After "outcome_unknown",
    * call commit again.
    */
@@ -325,12 +326,13 @@ export class Transaction {
     }
     const request = copyRequest(operation.input, { rollbackOnFailure: true, ...input });
     const { key, event } = request as { key?: Key; event?: { key: string } };
-    // A child is its holder's own, so it needs the holder's subtransaction only for the locks that this already has.
-    const workHandle = operation.localName === "beginChild" ? this.#lifecycle.workHandle : this.#openWork();
+    Object.assign(request, { handle: this.#lifecycle.handle });
+    // An open child blocks another holder's commit by itself.
+    const barrier = operation.localName === "beginChild" ? undefined : this.#openBarrier();
     const send = async (limits: RetryOptions) => {
-      const remaining = workHandle ? await waitForStart(workHandle, limits, "the holder's subtransaction") : limits;
-      const handle = (await workHandle) ?? this.#lifecycle.handle;
-      return this.#sendRequest(operation, Object.assign(request, { handle }), remaining);
+      const remaining = barrier ? await waitForStart(barrier, limits, "the holder's subtransaction") : limits;
+      await barrier;
+      return this.#sendRequest(operation, request, remaining);
     };
     this.#requestCount++;
     try {
@@ -344,16 +346,23 @@ export class Transaction {
     }
   }
 
-  /** #openWork returns the handle of this holder's subtransaction, or undefined if the transaction is not shared. */
-  #openWork(): Promise<string> | undefined {
+  /** #openBarrier returns Lifecycle.barrierHandle, or undefined if the transaction is not shared. */
+  #openBarrier(): Promise<string> | undefined {
     const lifecycle = this.#lifecycle;
-    if (lifecycle.isShared && lifecycle.workHandle === undefined) {
+    if (lifecycle.isShared && lifecycle.barrierHandle === undefined) {
       const request = copyRequest(method.beginChild.input, { handle: lifecycle.handle, rollbackOnFailure: true });
       const response = this.#sendRequest(method.beginChild, request, { signal: this.signal });
-      lifecycle.workHandle = response.then(({ handle }) => handle);
-      lifecycle.workHandle.catch((error: unknown) => lifecycle.recordFailure(error));
+      lifecycle.barrierHandle = response.then(({ handle }) => handle);
+      lifecycle.barrierHandle.catch((error: unknown) => {
+        if (isFencetxError(error, "invalid_argument")) {
+          // A limit is the failure of the operation, which a try method can contain.
+          lifecycle.barrierHandle = undefined;
+        } else {
+          lifecycle.recordFailure(error);
+        }
+      });
     }
-    return lifecycle.workHandle;
+    return lifecycle.barrierHandle;
   }
 
   async #sendRequest<I extends DescMessage, O extends DescMessage>(

@@ -501,10 +501,11 @@ test("strings, map keys and reused buffers keep their values", async (t) => {
 });
 
 test("a value that an encoder would change is refused", async (t) => {
-  const partialValues = [Object.assign([1], { total: 1 }), { [Symbol("cents")]: 5 }, Object.defineProperty({}, "cents", { value: 5 }), new Uint8Array(1)];
+  const partialValues = [Object.assign([1], { total: 1 }), { [Symbol("cents")]: 5 }, Object.defineProperty({}, "cents", { value: 5 }), new Uint8Array(1), { toJSON() {} }];
   for (const value of [new Date(NaN), [undefined], new Number(NaN), /a/, new Error("text"), new ArrayBuffer(1), new Map().keys(), ...partialValues]) {
     assert.throws(() => createJsonCodec().encodeValue({ value }), { code: "invalid_argument" });
   }
+  assert.throws(() => createJsonCodec().encodeValue({ toJSON() {} }), { message: /toJSON that returns undefined/ });
   const service = createClient(t).createServiceClient(TransactionService);
   await assert.rejects(service.listFinished({ criteria: { before: new Date() as never } }), { message: /before is not a plain object/ });
 });

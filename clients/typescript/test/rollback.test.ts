@@ -156,16 +156,111 @@ test("a failure in a child from beginChild fails the parent, also after an abort
   assert.equal(await readTarget(), 0n);
 });
 
-test("commit waits for a pending operation, and fails if its continuation starts another", async (t) => {
+test("commit waits for a pending operation, and fails if other code awaits it", async (t) => {
   const { creditTarget, readTarget } = await createTransfer(t);
   const client = createClient(t);
-  await client.runTransaction((transaction) => Promise.race([creditTarget(transaction), "timeout"]));
-  const creditTwice: Body = (transaction) => creditTarget(transaction).then(() => creditTarget(transaction));
-  const run = client.runTransaction(async (transaction) => void ignoreError(creditTwice(transaction)));
-  await assert.rejects(run, { code: "invalid_argument", message: /began after the commit/ });
-  const runOnCommittedChild: Body = async (parent) => ignoreError(creditTarget(await parent.runChild(async (child) => child)));
-  await assert.rejects(client.runTransaction(runOnCommittedChild), { code: "invalid_argument", message: /began after the commit/ });
+  await client.runTransaction(async (transaction) => void creditTarget(transaction));
+  const creditTwice = async (transaction: Transaction, delayMs: number) => {
+    await creditTarget(transaction);
+    await (delayMs > 0 ? sleep(delayMs) : undefined);
+    await creditTarget(transaction);
+  };
+  const helpers: Body[] = [
+    creditTarget,
+    (transaction) => creditTwice(transaction, 0),
+    (transaction) => creditTwice(transaction, 200),
+    (transaction) => transaction.runChild((child) => creditTwice(child, 20)),
+  ];
+  for (const helper of helpers) {
+    const abandonHelper: Body = (transaction) => Promise.race([helper(transaction), "timeout"]);
+    for (const body of [abandonHelper, (parent: Transaction) => parent.runChild(abandonHelper)]) {
+      await assert.rejects(client.runTransaction(body), { code: "invalid_argument", message: /await (it|each helper)/ });
+    }
+  }
   assert.equal(await readTarget(), 1n);
+});
+
+test("an operation after the top-level commit rejects, and emits a warning", async (t) => {
+  const { creditTarget } = await createTransfer(t);
+  const transaction = await createClient(t).runTransaction(async (open) => open);
+  const warning = once(process, "warning");
+  await assert.rejects(creditTarget(transaction), { reason: "already_committed" });
+  assert.equal((await warning)[0].code, "FENCETX_LATE_OPERATION");
+});
+
+test("an operation on a committed subtransaction fails the ancestor that has its writes", async (t) => {
+  const { creditTarget, readTarget } = await createTransfer(t);
+  const client = createClient(t);
+  const creditChild = (parent: Transaction) => parent.runChild((child) => creditTarget(child).then(() => child));
+  const commitResumed = async (parent: Transaction, work: (worker: Transaction) => Promise<Transaction>) => {
+    const worker = client.resumeTransaction((await parent.beginChild()).handle);
+    const result = await work(worker);
+    await worker.commit();
+    return result;
+  };
+  const creditWorker = (worker: Transaction) => creditTarget(worker).then(() => worker);
+  const commitCredits: ((parent: Transaction) => Promise<Transaction>)[] = [
+    creditChild,
+    (parent) => parent.runChild(creditChild),
+    (parent) => commitResumed(parent, creditWorker),
+    (parent) => commitResumed(parent, creditChild),
+    (parent) => parent.runChild((child) => commitResumed(child, creditWorker)),
+    async (parent) => client.resumeTransaction((await commitResumed(parent, creditWorker)).handle),
+  ];
+  for (const commitCredit of commitCredits) {
+    for (const lateOperation of [creditTarget, (late: Transaction) => late.tryChild(creditTarget)]) {
+      const run = client.runTransaction(async (parent) => ignoreError(lateOperation(await commitCredit(parent))));
+      await assert.rejects(run, { code: "invalid_argument", message: /began after the commit/ }, `${commitCredit} ${lateOperation}`);
+    }
+  }
+  assert.equal(await readTarget(), 0n);
+});
+
+test("children and other holders use the locks of a shared transaction's later write", async (t) => {
+  const { target, creditTarget, readTarget } = await createTransfer(t);
+  const client = createClient(t);
+  await client.runTransaction(async (owner) => {
+    const earlierChild = await owner.beginChild();
+    const worker = client.resumeTransaction(owner.handle);
+    const laterChild = await owner.beginChild();
+    await owner.putCounter(target, 5n);
+    for (const relative of [earlierChild, laterChild, await worker.beginChild()]) {
+      await creditTarget(relative);
+      await relative.commit();
+    }
+  });
+  assert.equal(await readTarget(), 8n);
+});
+
+test("a shared subtransaction has the depth limit of any other, and contains that failure", async (t) => {
+  const { target, creditTarget, readTarget } = await createTransfer(t);
+  const client = createClient(t);
+  const maxDepth = 32;
+  const runAtDepth = async (transaction: Transaction, depth: number): Promise<void> => {
+    const otherHolder = client.resumeTransaction(transaction.handle);
+    if (depth === maxDepth) {
+      const result = await transaction.tryAddToCounter(target, 1n);
+      assert.match(result.ok ? "" : result.error.message, /depth/);
+      return;
+    }
+    await creditTarget(transaction);
+    await assert.rejects(otherHolder.commit(), { message: /unfinished/ });
+    await transaction.runChild((child) => runAtDepth(child, depth + 1));
+  };
+  await client.runTransaction((transaction) => runAtDepth(transaction, 0));
+  assert.equal(await readTarget(), BigInt(maxDepth));
+});
+
+test("a parent cannot commit before the service that has its child's handle, also if no request arrives", async (t) => {
+  const { debitSource, creditTarget, readTarget } = await createTransfer(t);
+  const service = createClient(t);
+  service.close();
+  const run = createClient(t).runTransaction(async (owner) => {
+    await creditTarget(owner);
+    await ignoreError(debitSource(service.resumeTransaction((await owner.beginChild()).handle)));
+  });
+  await assert.rejects(run, { code: "invalid_argument", message: /unfinished/ });
+  assert.equal(await readTarget(), 0n);
 });
 
 test("the coordinator records a failure with rollbackOnFailure, and no other", async (t) => {

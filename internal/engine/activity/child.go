@@ -119,7 +119,7 @@ func (a *Activity) checkChildLimits(c *Child) *txerror.Error {
 	switch {
 	case a.path.GetDepth() >= protocol.MaxDepth:
 		return txerror.New(txerror.InvalidArgument, "nesting depth %d is above the limit %d", a.path.GetDepth()+1, protocol.MaxDepth)
-	case a.runningCount >= protocol.MaxRunningChildren:
+	case a.runningCount >= protocol.MaxRunningChildren && !a.hasExemptChild():
 		return txerror.New(txerror.InvalidArgument, "fan-out %d is above the limit %d on unfinished children",
 			a.runningCount+1, protocol.MaxRunningChildren)
 	default:

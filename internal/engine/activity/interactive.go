@@ -139,6 +139,10 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			done(response)
 		}
 	}
+	isRequiredWork := request.FailsParent || request.Kind == protocol.RequestBeginChild
+	if isRequiredWork && a.phase != phaseRunning && a.findAbortCause() == nil {
+		a.recordLateOperation()
+	}
 	t.session.cancelable.acceptReceived(a, request.ReceivedIDs)
 	if a.self != nil && request.Kind == protocol.RequestCommit {
 		t.session.cancelable.acceptReceived(a.self.parent, request.ReceivedIDs)
@@ -189,6 +193,26 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 
 // recordFailure makes a rollback-only: its commit, by any holder of its handle, fails with err or an earlier failure.
 func (a *Activity) recordFailure(err *txerror.Error) { a.addChild(&Child{}, err) }
+
+// recordLateOperation follows a request for a, which has committed without it. The open ancestor that has inherited the
+// writes of a becomes rollback-only, because they may be only a part of its client's work.
+func (a *Activity) recordLateOperation() {
+	for a.phase != phaseRunning && a.self != nil {
+		a = a.self.parent
+	}
+	a.recordFailure(nesting.ErrLateOperation)
+}
+
+// hasExemptChild reports that a is at the fan-out limit only with an empty subtransaction that has Request.FailsParent,
+// such as a holder of a shared handle keeps open.
+func (a *Activity) hasExemptChild() bool {
+	isEmptySubtransaction := func(c *Child) bool {
+		return c.isRunning() && c.local != nil && len(c.local.children) == 0 && !c.outcome.IsReported()
+	}
+	root := a.tree.root
+	return root != nil && root.session != nil && a.runningCount == protocol.MaxRunningChildren &&
+		slices.ContainsFunc(a.children, isEmptySubtransaction)
+}
 
 // claimOperationID refuses an operation that a proxy has repeated.
 func (s *session) claimOperationID(id uint64) *txerror.Error {

@@ -13,6 +13,10 @@ var ErrCanceledAfterAcceptance = txerror.New(txerror.Canceled,
 var ErrPendingOperation = txerror.New(txerror.InvalidArgument,
 	"the transaction's function returned while another goroutine waited for one of its operations")
 
+// ErrLateOperation fails the open ancestor of an interactive subtransaction that has committed before one of its operations.
+var ErrLateOperation = txerror.New(txerror.InvalidArgument,
+	"an operation began after the commit of its subtransaction, which may therefore have only a part of its writes")
+
 // ErrRequiredFailed refuses the commit of a transaction, or the success of an alternative, after a required operation has failed.
 var ErrRequiredFailed = txerror.New(txerror.InvalidArgument, "the transaction cannot commit, because a required operation failed")
 
@@ -47,6 +51,9 @@ func (o Outcome) IsAccepted() bool { return o.state == stateAccepted }
 
 // IsCanceled reports whether the parent's code has called Cancel.
 func (o Outcome) IsCanceled() bool { return o.isCanceled }
+
+// IsReported reports whether MarkReported was called.
+func (o Outcome) IsReported() bool { return o.isReported }
 
 // MarkTentative records the success of a running child.
 func (o *Outcome) MarkTentative() { o.state = stateTentative }

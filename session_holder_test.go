@@ -1,0 +1,126 @@
+package fencetx_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
+)
+
+func beginChildSession(ctx context.Context, t *testing.T, parent *fencetx.Session) *fencetx.Session {
+	t.Helper()
+	child, err := parent.BeginChild(ctx)
+	requireNoError(t, err)
+	return child
+}
+
+func TestLateOperationFailsAncestor(t *testing.T) { virtualtest.Run(t, testLateOperationFailsAncestor) }
+
+func testLateOperationFailsAncestor(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client, service := cluster.Dial(0), cluster.Dial(1)
+	for _, holder := range []string{"child", "grandchild", "resumed child", "child of resumed child", "second holder"} {
+		for _, operation := range []string{"write", "unread future"} {
+			virtualtest.RunStep(t, holder+"/"+operation, func(t *testing.T) {
+				first, second, third := newKeys(t)
+				owner := beginWithWrite(ctx, t, client, first)
+				child := beginChildSession(ctx, t, owner)
+				if holder != "child" && holder != "grandchild" {
+					child = resumeSession(t, service, child.GetHandle())
+				}
+				worker := child
+				if holder == "grandchild" || holder == "child of resumed child" {
+					worker = beginChildSession(ctx, t, child)
+				}
+				requireNoError(t, worker.PutCounter(ctx, second, 1))
+				commitSession(ctx, t, worker)
+				commitSession(ctx, t, child)
+				if holder == "second holder" {
+					worker = resumeSession(t, service, child.GetHandle())
+				}
+				putThird := func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, third, 1) }
+				if operation == "unread future" {
+					worker.StartChild(ctx, putThird)
+				} else if putThird(ctx, worker.Tx) == nil {
+					t.Error("a write in a committed subtransaction succeeded")
+				}
+				_, err := owner.Commit(ctx)
+				checkError(t, err, fencetx.ErrInvalidArgument)
+				checkCounters(ctx, t, client, map[fencetx.Key]int64{first: absent, second: absent, third: absent})
+			})
+		}
+	}
+}
+
+func TestRelativesUseLocksOfSharedSession(t *testing.T) {
+	virtualtest.Run(t, testRelativesUseLocksOfSharedSession)
+}
+
+func testRelativesUseLocksOfSharedSession(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	key, _, _ := newKeys(t)
+	owner, err := client.Begin(ctx)
+	requireNoError(t, err)
+	earlierChild := beginChildSession(ctx, t, owner)
+	worker := resumeSession(t, client, owner.GetHandle())
+	laterChild := beginChildSession(ctx, t, owner)
+	requireNoError(t, owner.PutCounter(ctx, key, 1))
+	for _, relative := range []*fencetx.Session{earlierChild, laterChild, beginChildSession(ctx, t, worker)} {
+		requireNoError(t, relative.Add(ctx, key, 1, 0, 9))
+		commitSession(ctx, t, relative)
+	}
+	commitSession(ctx, t, owner)
+	checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 4})
+}
+
+func TestDelegatedChildBlocksCommit(t *testing.T) { virtualtest.Run(t, testDelegatedChildBlocksCommit) }
+
+func testDelegatedChildBlocksCommit(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	for name, expected := range map[string]error{"commit": nil, "abort": fencetx.ErrAborted} {
+		virtualtest.RunStep(t, name, func(t *testing.T) {
+			source, target, _ := newKeys(t)
+			owner := beginWithWrite(ctx, t, client, source)
+			handle, err := owner.DelegateChild(ctx)
+			requireNoError(t, err)
+			// The coordinator has heard nothing from the service.
+			_, err = owner.Commit(ctx)
+			checkError(t, err, fencetx.ErrInvalidArgument)
+			worker := resumeSession(t, cluster.Dial(1), handle)
+			requireNoError(t, worker.PutCounter(ctx, target, 1))
+			balance := int64(1)
+			if expected == nil {
+				commitSession(ctx, t, worker)
+			} else {
+				requireNoError(t, worker.Abort(ctx))
+				balance = absent
+			}
+			if _, err = owner.Commit(ctx); !errors.Is(err, expected) {
+				t.Errorf("the commit returned %v, expected %v", err, expected)
+			}
+			checkCounters(ctx, t, client, map[fencetx.Key]int64{source: balance, target: balance})
+		})
+	}
+}
+
+func TestUnsentFirstOperationBlocksOtherHolder(t *testing.T) {
+	virtualtest.Run(t, testUnsentFirstOperationBlocksOtherHolder)
+}
+
+func testUnsentFirstOperationBlocksOtherHolder(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	source, target, _ := newKeys(t)
+	owner := beginWithWrite(ctx, t, cluster.Dial(0), source)
+	worker := resumeSession(t, cluster.Dial(1), owner.GetHandle())
+	canceledContext, cancel := context.WithCancel(ctx)
+	cancel()
+	checkError(t, worker.PutCounter(canceledContext, target, 1), fencetx.ErrCanceled)
+	_, err := owner.Commit(ctx)
+	checkError(t, err, fencetx.ErrInvalidArgument)
+}
