@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 	"math/rand/v2"
-	"time"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
