@@ -82,6 +82,9 @@ func formatRecovery(plan *adminv1.RecoverResponse) string {
 	if len(plan.Groups) > 0 {
 		table = formatTable(rows) + "\n"
 	}
+	if plan.AbandonedGeneration != "" {
+		table += "The plan gives up every commit of generation " + plan.AbandonedGeneration + ".\n"
+	}
 	switch {
 	case plan.IsApplied && plan.MayLoseCommits:
 		return table + "The cluster continues in generation " + plan.Generation +

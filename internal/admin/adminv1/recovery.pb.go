@@ -111,8 +111,10 @@ type RecoverResponse struct {
 	IsApplied      bool             `protobuf:"varint,2,opt,name=is_applied,json=isApplied,proto3" json:"is_applied,omitempty"`
 	MayLoseCommits bool             `protobuf:"varint,3,opt,name=may_lose_commits,json=mayLoseCommits,proto3" json:"may_lose_commits,omitempty"`
 	Groups         []*GroupRecovery `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The generation of another recovery, whose commits the plan gives up; empty if the nodes know of none.
+	AbandonedGeneration string `protobuf:"bytes,5,opt,name=abandoned_generation,json=abandonedGeneration,proto3" json:"abandoned_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
@@ -171,6 +173,13 @@ func (x *RecoverResponse) GetGroups() []*GroupRecovery {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *RecoverResponse) GetAbandonedGeneration() string {
+	if x != nil {
+		return x.AbandonedGeneration
+	}
+	return ""
 }
 
 type GroupRecovery struct {
@@ -457,7 +466,7 @@ const file_fencetx_admin_v1_recovery_proto_rawDesc = "" +
 	"acceptLoss\x12\x14\n" +
 	"\x05apply\x18\x03 \x01(\bR\x05apply\x12\x12\n" +
 	"\x04from\x18\x04 \x03(\tR\x04from\x12!\n" +
-	"\faccept_empty\x18\x05 \x03(\tR\vacceptEmpty\"\xb3\x01\n" +
+	"\faccept_empty\x18\x05 \x03(\tR\vacceptEmpty\"\xe6\x01\n" +
 	"\x0fRecoverResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
@@ -465,7 +474,8 @@ const file_fencetx_admin_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"is_applied\x18\x02 \x01(\bR\tisApplied\x12(\n" +
 	"\x10may_lose_commits\x18\x03 \x01(\bR\x0emayLoseCommits\x127\n" +
-	"\x06groups\x18\x04 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\"\xd1\x02\n" +
+	"\x06groups\x18\x04 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\x121\n" +
+	"\x14abandoned_generation\x18\x05 \x01(\tR\x13abandonedGeneration\"\xd1\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +

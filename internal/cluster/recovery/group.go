@@ -63,10 +63,17 @@ func (v *groupView) sortReplicas(preferred []ident.NodeID) {
 			compareBools(slices.Contains(chosen, left.Generation), slices.Contains(chosen, right.Generation)),
 			cmp.Compare(left.Generation, right.Generation),
 			compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged),
+			compareBools(v.hasMinLog(left), v.hasMinLog(right)),
 			progress.CompareMarks(left.GetLastMark(), right.GetLastMark()),
 			comparePositions(left.Last, right.Last),
 			compareBools(left.isIntact(), right.isIntact()))
 	})
+}
+
+// hasMinLog reports that r has the log from which the last recovery continued. No mark shows that, because the history
+// of a group starts again when it accepts a loss.
+func (v *groupView) hasMinLog(r locatedReplica) bool {
+	return comparePositions(r.Last, v.newest.MinLog) >= 0
 }
 
 func comparePositions(left, right topology.LogPosition) int {
@@ -138,6 +145,7 @@ func (v *groupView) lacksCommits() bool {
 	return slices.ContainsFunc(v.listDescriptors(), v.hasUnknownQuorum) ||
 		v.findLoss().Witness != 0 ||
 		v.hasLoggedLoss() ||
+		!v.hasMinLog(v.getSource()) ||
 		v.getSource().IsCheckpointDamaged ||
 		v.isDisputed()
 }

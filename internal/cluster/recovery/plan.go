@@ -22,6 +22,8 @@ type Plan struct {
 	Tokens map[ident.NodeID]generation.Token
 	Lost   []ident.NodeID
 	Groups []GroupPlan
+	// Abandoned, unless zero, has superseded the nodes' generation. The plan gives up its commits.
+	Abandoned generation.ID `json:",omitzero"`
 	// Inherited has the other groups of earlier plans, which a node may not have stored in its replicas before it froze.
 	Inherited []GroupPlan `json:",omitempty"`
 }
@@ -46,9 +48,10 @@ type GroupPlan struct {
 	Loss progress.Loss `json:",omitzero"`
 }
 
-// MayLoseCommits reports whether any group may lack an acknowledged commit afterwards.
+// MayLoseCommits reports whether the cluster may lack an acknowledged commit afterwards.
 func (p *Plan) MayLoseCommits() bool {
-	return slices.ContainsFunc(p.Groups, func(group GroupPlan) bool { return group.MayLoseCommits })
+	return p.Abandoned.IsValid() ||
+		slices.ContainsFunc(p.Groups, func(group GroupPlan) bool { return group.MayLoseCommits })
 }
 
 // ListEmptyGroups returns the groups that start again without data.

@@ -23,6 +23,9 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 	for _, report := range reports {
 		plan.Tokens[report.Node] = report.State.Token
 		plan.Generation.Counter = max(plan.Generation.Counter, report.State.GetNextCounter())
+		if highest := report.State.Highest; highest.IsValid() && highest.Counter >= plan.Abandoned.Counter {
+			plan.Abandoned = highest
+		}
 	}
 	hosts := newHostSelector(layout, reports)
 	for _, group := range layout.Groups {

@@ -1,0 +1,273 @@
+package recovery
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
+)
+
+var errNoAnswer = errors.New("the node does not answer")
+
+// testCluster has the nodes of buildLayout that are not lost, each with a real Lifecycle.
+type testCluster struct {
+	t          *testing.T
+	lifecycles map[ident.NodeID]*generation.Lifecycle
+	reports    map[ident.NodeID]*Report
+	// beforeStep, unless nil, precedes each request to a node. An error loses the request.
+	beforeStep func(ident.NodeID, Step) error
+}
+
+func newTestCluster(t *testing.T, state groupState) *testCluster {
+	c := &testCluster{t: t, lifecycles: map[ident.NodeID]*generation.Lifecycle{}, reports: map[ident.NodeID]*Report{}}
+	for _, report := range state.buildReports() {
+		lifecycle := memdisk.New().OpenLifecycle(rand.Uint64)
+		if err := lifecycle.Join(report.State.Instance, report.State.Generation); err != nil {
+			t.Fatal(err)
+		}
+		c.lifecycles[report.Node], c.reports[report.Node] = lifecycle, &report
+	}
+	return c
+}
+
+// newLostVoterCluster has lost node a, and no commit.
+func newLostVoterCluster(t *testing.T) *testCluster {
+	state := newHealthyState()
+	state.lost = nodeList{1}
+	return newTestCluster(t, state)
+}
+
+func (c *testCluster) runStep(node ident.NodeID, step Step) Answer {
+	lifecycle := c.lifecycles[node]
+	if lifecycle == nil || c.beforeStep != nil && c.beforeStep(node, step) != nil {
+		return Answer{Err: errNoAnswer}
+	}
+	var err error
+	if step.Plan != nil {
+		err = step.Plan.ApplyTo(node, lifecycle)
+	} else if step.Freezes {
+		err = lifecycle.Freeze()
+	}
+	report := *c.reports[node]
+	report.State, report.Groups = lifecycle.GetState(), slices.Clone(report.Groups)
+	if plan, _ := ReadPlan(report.State); len(plan.GetNodeGroups(node)) > 0 {
+		report.Groups[0].Descriptor = plan.GetNodeGroups(node)[1].Descriptor
+	}
+	return Answer{Report: report, Err: err}
+}
+
+func (c *testCluster) runCommand(request Request) (Result, error) {
+	return Run(buildLayout(c.t), request, func(nodes []ident.NodeID, step Step) []Answer {
+		return container.ConvertSlice(nodes, func(node ident.NodeID) Answer { return c.runStep(node, step) })
+	})
+}
+
+// requireActive fails unless all nodes are active in one generation, which has counter.
+func (c *testCluster) requireActive(counter uint64) {
+	c.t.Helper()
+	expected := c.lifecycles[5].GetState().Generation
+	expected.Counter = counter
+	for _, node := range slices.Sorted(maps.Keys(c.lifecycles)) {
+		if state := c.lifecycles[node].GetState(); state.Phase != generation.PhaseActive || state.Generation != expected {
+			c.t.Fatalf("node %d has phase %q and generation %s, expected to be active in %s",
+				node, state.Phase, state.Generation, expected)
+		}
+	}
+}
+
+func TestRunNeedsAcceptance(t *testing.T) {
+	one, two, group := nodeList{1}, nodeList{1, 2}, []ident.GroupID{1}
+	replicas := newHealthyState().replicas
+	for name, test := range map[string]struct {
+		replicas        replicaMap
+		request         Request
+		expectedCounter uint64
+	}{
+		"preview":             {replicas, Request{Lost: one}, 0},
+		"apply without loss":  {replicas, Request{Lost: one, AllowsApply: true}, 1},
+		"apply with loss":     {replicas, Request{Lost: two, AllowsApply: true}, 0},
+		"accepted loss":       {replicas, Request{Lost: two, AcceptsLoss: true}, 1},
+		"unnamed empty group": {nil, Request{Lost: two, AcceptsLoss: true}, 0},
+		"name without loss":   {nil, Request{Lost: two, AllowsApply: true, EmptyGroups: group}, 0},
+		"named empty group":   {nil, Request{Lost: two, AcceptsLoss: true, EmptyGroups: group}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, groupState{lost: test.request.Lost, replicas: test.replicas})
+			result, err := c.runCommand(test.request)
+			if err != nil || result.Plan == nil || result.IsApplied != (test.expectedCounter == 1) {
+				t.Fatalf("the result is %+v with the error %v", result, err)
+			}
+			c.requireActive(test.expectedCounter)
+		})
+	}
+}
+
+func TestRunChecksLostNodes(t *testing.T) {
+	for expected, lost := range map[string]nodeList{
+		"give them up with --lost a":            nil,
+		"node b answers and has the generation": {1, 2},
+		"node d answers and has an empty":       {1, 4},
+	} {
+		c := newLostVoterCluster(t)
+		c.lifecycles[4] = memdisk.New().OpenLifecycle(rand.Uint64)
+		_, err := c.runCommand(Request{Lost: lost, AcceptsLoss: true})
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("the error for the lost nodes %v is %v, expected %q", lost, err, expected)
+		}
+		delete(c.lifecycles, 4)
+		c.requireActive(0)
+	}
+}
+
+// No group has a lost member.
+func TestRunStartsGenerationOnlyIfNodesWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		change          func(*testCluster) error
+		expectedCounter uint64
+	}{
+		"no node waits": {func(*testCluster) error { return nil }, 0},
+		"frozen node":   {func(c *testCluster) error { return c.lifecycles[2].Freeze() }, 1},
+		"awaited evidence": {func(c *testCluster) error {
+			c.reports[1].AwaitedNodes = nodeList{4}
+			return nil
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := newHealthyState()
+			state.lost = nodeList{4}
+			c := newTestCluster(t, state)
+			changeErr := test.change(c)
+			if _, err := c.runCommand(Request{Lost: state.lost, AllowsApply: true}); errors.Join(changeErr, err) != nil {
+				t.Fatal(changeErr, err)
+			}
+			c.requireActive(test.expectedCounter)
+		})
+	}
+}
+
+// Node c receives an entry, and node e evidence of a further one, between the preview and the freeze.
+func TestRunPlansFromFrozenNodes(t *testing.T) {
+	c := newLostVoterCluster(t)
+	c.beforeStep = func(_ ident.NodeID, step Step) error {
+		if step.Freezes {
+			c.reports[3].Groups[0].Replica, c.reports[5].Groups[0].Evidence.Mark = newReplica(2, 6), newMark(2, 7)
+		}
+		return nil
+	}
+	if result, err := c.runCommand(Request{Lost: nodeList{1}, AllowsApply: true}); !errors.Is(err, ErrInterrupted) {
+		t.Fatalf("the result is %+v with the error %v, expected ErrInterrupted", result, err)
+	}
+	result, err := c.runCommand(Request{Lost: nodeList{1}, AcceptsLoss: true})
+	if err != nil || result.Plan.Groups[0].Kept[0] != 3 {
+		t.Fatalf("the plan is %+v with the error %v, expected the source 3", result.Plan, err)
+	}
+	c.requireActive(1)
+}
+
+// The group commits an entry before each report, so the evidence of e is always ahead of the replicas' reports.
+func TestRunPreviewsUnderLoad(t *testing.T) {
+	c, entryCount := newLostVoterCluster(t), uint64(5)
+	c.beforeStep = func(ident.NodeID, Step) error {
+		entryCount++
+		c.reports[2].Groups[0].Replica, c.reports[3].Groups[0].Replica = newReplica(2, entryCount), newReplica(2, entryCount)
+		c.reports[5].Groups[0].Evidence.Mark = newMark(2, entryCount)
+		return nil
+	}
+	if result, err := c.runCommand(Request{Lost: nodeList{1}}); err != nil || result.Plan.MayLoseCommits() {
+		t.Fatalf("the plan is %+v with the error %v, expected no loss", result.Plan, err)
+	}
+}
+
+// countRequests returns the number of requests that the recovery of newLostVoterCluster sends to the remaining nodes.
+func countRequests(t *testing.T) (requestCount int) {
+	c := newLostVoterCluster(t)
+	c.beforeStep = func(ident.NodeID, Step) error {
+		requestCount++
+		return nil
+	}
+	if _, err := c.runCommand(Request{Lost: nodeList{1}, AllowsApply: true}); err != nil {
+		t.Fatal(err)
+	}
+	return requestCount
+}
+
+func TestRunCompletesInterruptedCommand(t *testing.T) {
+	request := Request{Lost: nodeList{1}, AllowsApply: true}
+	for remainingCount := range countRequests(t) {
+		c := newLostVoterCluster(t)
+		c.beforeStep = func(ident.NodeID, Step) error {
+			if remainingCount--; remainingCount < 0 {
+				return errNoAnswer
+			}
+			return nil
+		}
+		if _, err := c.runCommand(request); err == nil {
+			t.Fatal("the interrupted command has no error")
+		}
+		c.beforeStep = nil
+		if result, err := c.runCommand(request); !result.IsApplied {
+			t.Fatalf("the repeated command has applied no plan: %v", err)
+		}
+		c.requireActive(1)
+	}
+}
+
+// Two commands compute different plans from the same frozen directories. The other one has reached only node b.
+func TestRunYieldsToOverlappingCommand(t *testing.T) {
+	c, request := newLostVoterCluster(t), Request{Lost: nodeList{1}, AllowsApply: true}
+	c.beforeStep = func(_ ident.NodeID, step Step) error {
+		if step.Plan != nil {
+			other := *step.Plan
+			other.Generation.Nonce += 2
+			c.beforeStep = nil
+			return c.runStep(2, Step{Plan: &other}).Err
+		}
+		return nil
+	}
+	if _, err := c.runCommand(request); !errors.Is(err, ErrInterrupted) {
+		t.Fatalf("the error is %v, expected ErrInterrupted", err)
+	}
+	if _, err := c.runCommand(request); err != nil {
+		t.Fatal(err)
+	}
+	c.requireActive(1)
+}
+
+// Node c gets another directory between its report and the plan.
+func TestRunRefusesReplacedDirectory(t *testing.T) {
+	c := newLostVoterCluster(t)
+	c.beforeStep = func(node ident.NodeID, step Step) error {
+		if node == 2 && step.Plan != nil {
+			c.lifecycles[3] = memdisk.New().OpenLifecycle(rand.Uint64)
+		}
+		return nil
+	}
+	if _, err := c.runCommand(Request{Lost: nodeList{1}, AllowsApply: true}); !errors.Is(err, generation.ErrRefused) {
+		t.Fatalf("the error is %v, expected ErrRefused", err)
+	}
+}
+
+func TestReportCacheFollowsDirectory(t *testing.T) {
+	var cache ReportCache
+	report := newHealthyState().buildReports()[0]
+	cache.StoreReport(report)
+	heard, refrozen, recovered := report.State, report.State, report.State
+	heard.Highest.Counter++
+	refrozen.Token++
+	recovered.Generation.Counter++
+	if cached, isFound := cache.FindReport(heard); !isFound || cached.State.Highest != heard.Highest {
+		t.Errorf("the cached report is %+v, expected one with the state %+v", cached, heard)
+	}
+	for _, state := range []generation.State{refrozen, recovered} {
+		if _, isFound := cache.FindReport(state); isFound {
+			t.Errorf("the cache has a report for the state %+v", state)
+		}
+	}
+}
