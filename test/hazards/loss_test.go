@@ -293,6 +293,7 @@ func TestForcedDescriptorAnnouncedEarly(t *testing.T) {
 	s.runFor(time.Second)
 	s.cloneDisks(nodeZ)()
 	survivor.StallStore(0)
+	s.waitUntilServing(nodeZ)
 	s.requireCommittedValue(1, x)
 }
 

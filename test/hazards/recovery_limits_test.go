@@ -6,30 +6,38 @@ import (
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
+// Z reaches no other node until A returns with an empty disk.
 func TestLastSiteServesOneCopy(t *testing.T) {
-	s := newLossScenario(t)
-	for _, node := range append([]ident.NodeID{nodeX, nodeY}, lossWitnesses...) {
-		s.crashNode(node)
-	}
-	s.runFor(stepTimeout)
-	node := s.cluster.GetNode(nodeZ)
-	if _, err := node.Recover(recovery.Request{Lost: node.ListSilentNodes(), AcceptsLoss: true}); err == nil {
-		t.Fatal("the cluster is recovered on one node")
-	}
-	s.wipeDisks(nodeA)
-	s.recoverAt(nodeZ)
-	s.waitUntilServing(nodeZ)
-	s.crashNode(nodeA)
-	s.runFor(time.Second)
-	if s.runUntil(progressTimeout, func() bool { return s.isServing(nodeZ) }) {
-		t.Fatal("Z serves with the only copy of the shard")
+	others := append([]ident.NodeID{nodeX, nodeY}, lossWitnesses...)
+	for name, isolateZ := range map[string]func(*scenario){
+		"crashes":   crashNodes(others...),
+		"partition": func(s *scenario) { s.partitionNode(nodeZ, others...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			isolateZ(s)
+			s.runFor(stepTimeout)
+			node := s.cluster.GetNode(nodeZ)
+			if _, err := node.Recover(node.NewAcceptingRequest(others)); err == nil {
+				t.Fatal("the cluster is recovered on one node")
+			}
+			crashNodes(others...)(s)
+			s.restoreLinks()
+			s.wipeDisks(nodeA)
+			s.recoverAt(nodeZ)
+			s.waitUntilServing(nodeZ)
+			s.crashNode(nodeA)
+			s.runFor(time.Second)
+			if s.runUntil(progressTimeout, func() bool { return s.isServing(nodeZ) }) {
+				t.Fatal("Z serves with the only copy of the shard")
+			}
+		})
 	}
 }
 
@@ -53,8 +61,15 @@ func recoverOnLastSite(t *testing.T) *scenario {
 	return s
 }
 
+// The operator first takes the spare node for lost, although Q reaches it.
 func TestLastSiteIgnoresSecondNode(t *testing.T) {
-	recoverOnLastSite(t).requireSecondVoter()
+	s := newLastSiteScenario(t)
+	node := s.cluster.GetNode(nodeQ)
+	if _, err := node.Recover(node.NewAcceptingRequest(append(node.ListSilentNodes(), nodeSpare))); err == nil {
+		t.Fatal("the cluster is recovered without the spare node")
+	}
+	s.recoverAt(nodeQ)
+	s.requireSecondVoter()
 }
 
 // The spare node answers the operator, and Q then cannot reach it.

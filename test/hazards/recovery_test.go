@@ -42,7 +42,9 @@ func (s *scenario) recoverAt(gateway ident.NodeID) *recovery.Plan {
 func (s *scenario) planRecovery(gateway ident.NodeID) recovery.GroupPlan {
 	s.t.Helper()
 	result, err := s.cluster.GetNode(gateway).Recover(s.newRecoverRequest(gateway))
-	s.requireSetup(result.Plan != nil, "node %d has no plan: %v", gateway, err)
+	if result.Plan == nil {
+		s.t.Fatalf("node %d has no plan: %v", gateway, err)
+	}
 	index := slices.IndexFunc(result.Plan.Groups, func(group recovery.GroupPlan) bool { return group.ID == shardX })
 	s.requireSetup(index >= 0, "shard X needs no recovery")
 	return result.Plan.Groups[index]
@@ -186,5 +188,6 @@ func TestRecoveredGroupCommitsOneCopy(t *testing.T) {
 	s.runFor(time.Second)
 	s.wipeDisks(lossMembers...)
 	s.runFor(progressTimeout)
+	s.waitUntilServing(slices.Concat(lossMembers, lossWitnesses)...)
 	s.requireCommittedValue(1, x)
 }
