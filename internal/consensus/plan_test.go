@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"testing"
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -23,4 +26,62 @@ func (c *testCluster) restartWithPlan(source, second ident.NodeID) {
 		c.getNode(id).plan = map[ident.GroupID]PlannedGroup{1: planned}
 		c.startNode(id)
 	}
+}
+
+// Node 3 has committed entries with node 1 that the source lacks.
+func TestPlanKeepsOmittedReplica(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.isolateNode(2)
+	c.commitProposals(1, 1)
+	lastIndex := c.getStatus(3).LastIndex
+	// The operator accepts their loss.
+	c.histories[0].proposals = c.histories[0].proposals[:3]
+	c.healLinks()
+	c.restartWithPlan(2, 3)
+	c.runFor(5 * time.Second)
+	if copies := c.getNode(3).disk.ListSetAside(); len(copies) != 1 || copies[0].Index != lastIndex {
+		t.Fatalf("node 3 has set aside %+v, expected one replica that ends at entry %d", copies, lastIndex)
+	}
+	c.commitProposals(c.waitForLeader(2), 1)
+}
+
+// A restart applies the plan again, and must not set aside the replica that the second voter has received since.
+func TestPlanAppliesTwice(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	c.restartWithPlan(2, 3)
+	c.commitProposals(c.waitForLeader(2), 1)
+	c.restartNode(3, nil)
+	c.runFor(5 * time.Second)
+	requireEqual(t, "set-aside replicas of node 3", len(c.getNode(3).disk.ListSetAside()), 1)
+}
+
+func newSalvagingCluster(t *testing.T) *testCluster {
+	c := newSettledCluster(t, rareCheckpoints)
+	for _, node := range c.nodes {
+		c.restartDamaged(node.id, damageCheckpoint)
+	}
+	c.runFor(time.Second)
+	c.restartWithPlan(2, 3)
+	return c
+}
+
+// The log of the source no longer ends where its report has said.
+func TestPlanSalvagesOtherLog(t *testing.T) {
+	c := newSalvagingCluster(t)
+	c.getNode(2).plan[1].SalvagedLog.Index++
+	c.crashNode(3)
+	c.restartNode(2, c.getNode(2).disk.Clone())
+	c.runFor(time.Second)
+	requireEqual(t, "IsCheckpointDamaged", c.getStatus(2).IsCheckpointDamaged, true)
+}
+
+// A restart would find the damage again, and a log that the plan does not salvage.
+func TestSalvagedReplicaAppendsEarly(t *testing.T) {
+	c := newSalvagingCluster(t)
+	source := c.getNode(2)
+	c.waitUntil("the source has the planned descriptor", func() bool { return source.host.GetDescriptor(1).IsRecovered() })
+	source.isStoreStalled = true
+	c.requireNoLeaderFor(3 * time.Second)
+	source.isStoreStalled = false
+	c.waitForLeader(2)
 }
