@@ -70,6 +70,7 @@ the choice.
 - [Do the hazard tests detect anything?](mutation-run.md)
 - [Node runtime](node-runtime.md)
 - [Observability](observability.md)
+- [Forced recovery as an offline plan](offline-recovery.md)
 - [Diagnosis for operators](operator-diagnosis.md)
 - [Ordered incarnations](ordered-incarnations.md)
 - [Survey: the orphan elimination family, and how deadlines and abort knowledge travel](orphan-elimination-survey.md)

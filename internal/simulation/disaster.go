@@ -1,12 +1,9 @@
 package simulation
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/generation"
-	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -71,10 +68,10 @@ func (s *simulation) runDisaster() {
 	s.runEvent(endOutage)
 	s.readDurableCounters(1, false, nil)
 	s.runEvent(func() { s.updateClusterFiles(failedNodes) })
-	s.recoverCluster()
-	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return !hasSurvivor[shard] })
+	lossyGroups := s.recoverCluster()
+	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return !hasSurvivor[shard] && lossyGroups[shard] })
 	s.writeDurableCounters(2)
-	s.rejoinLostNodes()
+	s.rejoinLostNodes(nil)
 	s.startCluster()
 	s.readDurableCounters(2, true, nil)
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
@@ -184,94 +181,4 @@ func (s *simulation) readDurableCounters(expected int64, isAvailable bool, isLos
 			}
 		}
 	})
-}
-
-// findGateway returns the running member with data that has the newest topology, or nil.
-func (s *simulation) findGateway() (gateway *harness.Node) {
-	for _, member := range s.faults.topology.ListMembers() {
-		node := s.cluster.GetNode(member.ID)
-		if !node.IsRunning() || node.GetDisk().GetState().IsEmpty() {
-			continue
-		}
-		if gateway == nil || node.GetEngine().GetTopology().GetVersion() > gateway.GetEngine().GetTopology().GetVersion() {
-			gateway = node
-		}
-	}
-	return gateway
-}
-
-// recoverCluster runs the recover command, whose first run may be interrupted. One complete run must suffice.
-func (s *simulation) recoverCluster() {
-	gateway := s.findGateway()
-	if lost := gateway.ListSilentNodes(); len(lost) == len(s.faults.topology.ListMembers())-1 {
-		s.runEvent(func() { s.restartEmpty(s.cluster.GetNode(lost[0])) })
-	}
-	var request recovery.Request
-	s.runEvent(func() { request = gateway.NewAcceptingRequest(gateway.ListSilentNodes()) })
-	if s.workload.drawBool(0.5) {
-		s.runEvent(func() { s.runInterruptedRecovery(gateway, request) })
-		s.cluster.RunFor(s.cluster.DrawDuration(time.Second))
-	}
-	s.runEvent(func() {
-		result, err := gateway.Recover(request)
-		s.cluster.Tracef("the recovery without the nodes %v has the plan %+v", request.Lost, result.Plan)
-		if err != nil {
-			s.cluster.Failf("the recovery at node %d failed: %v", gateway.GetID(), err)
-		}
-	})
-	if gateway.GetDisk().GetState().Generation.Counter > 0 {
-		s.faults.counts["forced_recovery"]++
-	}
-}
-
-// runInterruptedRecovery loses the command's requests from a random one on, which follows the first reports.
-func (s *simulation) runInterruptedRecovery(gateway *harness.Node, request recovery.Request) {
-	layout := gateway.GetEngine().GetTopology()
-	remainingCount := s.workload.drawInt(len(layout.Nodes), 3*len(layout.Nodes))
-	_, err := recovery.Run(layout, request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
-		count := min(len(nodes), remainingCount)
-		remainingCount -= count
-		failures := slices.Repeat([]recovery.Answer{{Err: context.Canceled}}, len(nodes)-count)
-		return append(gateway.BroadcastRecoveryStep(nodes[:count], step), failures...)
-	})
-	s.cluster.Tracef("the interrupted recovery has the error %v", err)
-}
-
-// rejoinLostNodes starts the nodes that a recovery has left out, among them the removed ones. Each must stop with its
-// replicas, and rejoins after the discard command.
-func (s *simulation) rejoinLostNodes() {
-	current := s.findGateway().GetDisk().GetState().Generation
-	for _, node := range s.cluster.GetNodes() {
-		if !current.Supersedes(node.GetDisk().GetState().Generation) {
-			continue
-		}
-		stored := s.listStoredGroups(node)
-		s.runEvent(func() { s.faults.startNode(node) })
-		s.waitUntil("the stop of a lost node", func() bool { return node.GetPhase() == generation.PhaseStopped })
-		for _, group := range stored {
-			if !node.HasStoredGroup(group) {
-				s.cluster.Failf("the lost node %d has deleted its replica of group %d", node.GetID(), group)
-			}
-		}
-		s.runEvent(func() {
-			if err := node.Discard(); err != nil {
-				s.cluster.Failf("the discard on node %d failed: %v", node.GetID(), err)
-			}
-		})
-	}
-}
-
-func (s *simulation) listStoredGroups(node *harness.Node) (groups []ident.GroupID) {
-	for _, group := range s.faults.topology.Groups {
-		if node.HasStoredGroup(group.ID) {
-			groups = append(groups, group.ID)
-		}
-	}
-	return groups
-}
-
-func (s *simulation) restartEmpty(node *harness.Node) {
-	node.Crash(false)
-	node.ReplaceDisk(memdisk.New())
-	s.faults.startNode(node)
 }

@@ -53,6 +53,8 @@ func (s *simulation) runRestore() {
 	s.cluster.RunFor(s.config.Duration / 2)
 	s.runEvent(s.faults.stopFaults)
 	s.cluster.RunFor(maxPowerLossDelay)
+	// An old disk may precede a recovery.
+	s.rejoinLostNodes(nil)
 	s.waitUntilSettled()
 	for _, task := range tasks {
 		s.waitUntil("the restore and its applications", task.IsDone)

@@ -132,6 +132,9 @@ func (s *simulation) runPhases() error {
 		absent := s.faults.drawNode()
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *harness.Node) bool { return node == absent })
 		s.runEvent(func() { endOutage = s.faults.startOutage(absent) })
+		if s.workload.drawBool(0.5) {
+			s.recoverUnderLoad(absent)
+		}
 		s.restartAfterReplacement(absent, drawElement(s.faults.generator, nodes...))
 	}
 	expectedCount := s.statistics.AcknowledgedCommits + minCommitCount
@@ -144,6 +147,7 @@ func (s *simulation) runPhases() error {
 	s.checkFinalState(nodes)
 
 	s.runEvent(endOutage)
+	s.rejoinLostNodes(nil)
 	if s.config.HasFinalCrash {
 		s.runEvent(func() { s.faults.crashCluster(faultTarget{}) })
 		cluster.RunFor(maxPowerLossDelay)
