@@ -85,7 +85,7 @@ func (c *cleanupChecker) checkPeriodically() {
 	}
 	for _, node := range c.cluster.GetNodes() {
 		// A fence clock omits the time for which its node was stopped, until it hears a node that was not.
-		if node.IsRunning() && c.cluster.GetTime() > c.faults.nodes[node].lastStart+c.bound {
+		if node.IsRunning() && c.cluster.GetTime() > node.GetStartTime()+c.bound {
 			c.checkLocks(node)
 		}
 	}

@@ -113,7 +113,7 @@ func (s *simulation) updateClusterFiles(failedNodes []ident.NodeID) {
 			node.SetClusterFile(s.faults.buildClusterFile())
 			if !node.IsStopped() {
 				node.Crash(false)
-				s.faults.startNode(node)
+				node.Start()
 			}
 		}
 	}
@@ -132,7 +132,7 @@ func (s *simulation) replaceDisks(failedNodes []ident.NodeID, disks []*memdisk.D
 			node.ReplaceDisk(disks[index])
 		}
 		if index < 0 || disks[index] != nil {
-			s.faults.startNode(node)
+			node.Start()
 		}
 	}
 }

@@ -126,7 +126,6 @@ type nodeFaults struct {
 	// hasLostDisk is set from the replacement of the node's disk until all of its replicas have recovered.
 	hasLostDisk bool
 	wasDamaged  bool
-	lastStart   time.Duration
 }
 
 func newInjector(config faultConfig, cluster *harness.Cluster, layout *topology.Topology) *injector {

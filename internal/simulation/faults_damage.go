@@ -20,7 +20,7 @@ func (i *injector) damageStore(target faultTarget) func() {
 		target.Crash(true)
 		disk.RollBackStore(backup)
 		disk.Scrub()
-		return func() { i.startNode(target.Node) }
+		return target.Start
 	}
 	disk.DamageRandomRange(i.cluster.GetRandom(), drawElement(i.generator, 1, 10, 1000))
 	return disk.Scrub
@@ -32,7 +32,7 @@ func (i *injector) damageLog(target faultTarget) func() {
 	}
 	target.Crash(true)
 	target.GetDisk().DamageLog(drawElement(i.generator, 1, 5, 1000), drawElement(i.generator, 0, 3, 50))
-	return func() { i.startNode(target.Node) }
+	return target.Start
 }
 
 // checkIntegrity fails the run if a node reports damage that no fault has caused, as replicas with different records would.

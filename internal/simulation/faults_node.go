@@ -11,19 +11,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
-func (i *injector) startNode(node *harness.Node) {
-	if node.IsStopped() {
-		i.nodes[node].lastStart = i.cluster.GetTime()
-		node.Start()
-	}
-}
-
 func (i *injector) crashNode(target faultTarget) func() {
 	if target.IsStopped() {
 		return nil
 	}
 	target.Crash(i.drawBool(0.5))
-	return func() { i.startNode(target.Node) }
+	return target.Start
 }
 
 // crashCluster stops the disks shortly before the processes, so that every node has unsynced writes.
@@ -38,7 +31,7 @@ func (i *injector) crashCluster(faultTarget) func() {
 			startDelay := delay + i.drawDuration(time.Millisecond, time.Second)
 			i.cluster.Schedule(startDelay, func() {
 				if node != i.stoppedNode {
-					i.startNode(node)
+					node.Start()
 				}
 			})
 		}
@@ -63,7 +56,7 @@ func (i *injector) replaceDisk(target faultTarget, disk *memdisk.Disk) func() {
 	disk.Scrub()
 	target.ReplaceDisk(disk)
 	i.nodes[target.Node].hasLostDisk = true
-	return func() { i.startNode(target.Node) }
+	return target.Start
 }
 
 func (i *injector) hasLostDisk(node *harness.Node) bool {
@@ -128,7 +121,7 @@ func (i *injector) slowProcessor(target faultTarget) func() {
 func (i *injector) newRestart(target faultTarget) func() {
 	return func() {
 		target.Crash(false)
-		i.startNode(target.Node)
+		target.Start()
 	}
 }
 

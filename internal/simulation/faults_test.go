@@ -23,7 +23,7 @@ func TestEndedClusterCrashDoesNotRestartAbsentNode(t *testing.T) {
 	absent := s.cluster.GetNode(1)
 	s.cluster.RunUntil(maxPowerLossDelay, absent.IsStopped)
 	// The end of another fault starts the node before its scheduled restart.
-	s.faults.startNode(absent)
+	absent.Start()
 	s.faults.stopNode(absent)
 	s.cluster.RunFor(maxFaultDuration)
 	if !absent.IsStopped() {

@@ -142,7 +142,7 @@ func (s *simulation) rejoinLostNodes(excluded *harness.Node) {
 			continue
 		}
 		stored := s.listStoredGroups(node)
-		s.runEvent(func() { s.faults.startNode(node) })
+		s.runEvent(node.Start)
 		s.waitUntil("the stop of a lost node", func() bool { return node.GetPhase() == generation.PhaseStopped })
 		for _, group := range stored {
 			if !node.HasStoredGroup(group) {
@@ -165,5 +165,5 @@ func (s *simulation) listStoredGroups(node *harness.Node) (groups []ident.GroupI
 func (s *simulation) restartEmpty(node *harness.Node) {
 	node.Crash(false)
 	node.ReplaceDisk(memdisk.New())
-	s.faults.startNode(node)
+	node.Start()
 }

@@ -220,7 +220,7 @@ func (s *simulation) waitUntilAbsent(findProblem func() string) {
 func (s *simulation) startCluster() {
 	s.runEvent(func() {
 		for _, node := range s.cluster.GetNodes() {
-			s.faults.startNode(node)
+			node.Start()
 		}
 	})
 	s.waitUntilSettled()

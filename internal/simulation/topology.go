@@ -166,7 +166,7 @@ func (c *changer) startNewNode() {
 	layout := c.faults.buildClusterFile()
 	node := c.cluster.AddNode(layout)
 	c.faults.nodes[node] = &nodeFaults{}
-	c.faults.startNode(node)
+	node.Start()
 	for _, shard := range layout.Sites[layout.GetNode(node.GetID()).Site].Shards {
 		if !slices.Contains(c.shards, shard) {
 			c.shards = append(c.shards, shard)

@@ -43,6 +43,7 @@ type Node struct {
 	// storeStalledUntil is the same for the store alone.
 	storeStalledUntil time.Duration
 	process           *process
+	startTime         time.Duration
 	wasSuperseded     bool
 	// knownNodeCount is the size of the process's topology.
 	knownNodeCount int
@@ -92,6 +93,9 @@ func (n *Node) GetID() ident.NodeID { return n.id }
 // GetClock returns the node's clocks.
 func (n *Node) GetClock() *Clock { return &n.clock }
 
+// GetStartTime returns the simulated time at which the node last started an engine.
+func (n *Node) GetStartTime() time.Duration { return n.startTime }
+
 // IsStopped reports whether the node has no process.
 func (n *Node) IsStopped() bool { return n.process == nil }
 
@@ -111,6 +115,7 @@ func (n *Node) Start() {
 	}
 	c := n.cluster
 	c.Tracef("node %d starts", n.id)
+	n.startTime = c.now
 	n.clock.monotonicOffset = c.DrawDuration(time.Hour) - n.clock.getElapsed()
 	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
 	p.lifecycle = n.disk.OpenLifecycle(c.tokenRandom.Uint64)
