@@ -266,7 +266,7 @@ func isAdded(addition topology.Change, committed []*adminv1.TopologyChange) (isM
 		change, err := admin.DecodeChange(message)
 		isRemoval := change.Kind == topology.ChangeRemoveNode && change.Node == addition.Node ||
 			change.Kind == topology.ChangeRemoveSite && change.Site == addition.Site
-		isMember = err == nil && !isRemoval && (isMember || change == addition)
+		isMember = err == nil && !isRemoval && (isMember || change.GetGoal() == addition)
 	}
 	return isMember
 }

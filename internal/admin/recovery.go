@@ -99,6 +99,9 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 				"nodes and may lack their commits: %s", node.Name, strings.Join(groups, ", ")))
 		}
 		for _, replica := range node.Replicas {
+			if replica.HasBlankQuorum && node.Instance != "" {
+				bySubject[replica.Group] = replica.Group + " waits for the recover command, because most of its voters have lost their data"
+			}
 			if replica.Loss != nil && replica.Role != roleLearner && replica.Role != roleDisputed {
 				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
 					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))

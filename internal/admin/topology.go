@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 )
 
 // stepInterval separates the steps of a topology change.
@@ -22,7 +23,22 @@ func EncodeChange(change topology.Change) *adminv1.TopologyChange {
 	if change.Kind == topology.ChangeRecordVoters {
 		message.Voters = change.Voters[:]
 	}
+	if change.HasCreators() {
+		message.Creators = container.ConvertSlice(change.Creators[:], EncodeCreator)
+	}
 	return message
+}
+
+// EncodeCreator converts creator to its message.
+func EncodeCreator(creator topology.Creator) *adminv1.Creator {
+	return &adminv1.Creator{Node: creator.Node, Token: uint64(creator.Token), Incarnation: uint64(creator.Incarnation)}
+}
+
+// DecodeCreator is the inverse of EncodeCreator.
+func DecodeCreator(message *adminv1.Creator) topology.Creator {
+	return topology.Creator{
+		Node: message.GetNode(), Token: topology.Nonce(message.GetToken()), Incarnation: topology.Nonce(message.GetIncarnation()),
+	}
 }
 
 // DecodeChange is the inverse of EncodeChange. A nil message gives the zero value.
@@ -36,6 +52,10 @@ func DecodeChange(message *adminv1.TopologyChange) (topology.Change, error) {
 		return change, fmt.Errorf("voters has %d elements, expected %d", len(voters), len(change.Voters))
 	}
 	copy(change.Voters[:], message.GetVoters())
+	if creators := message.GetCreators(); len(creators) > len(change.Creators) {
+		return change, fmt.Errorf("creators has %d elements, expected %d", len(creators), len(change.Creators))
+	}
+	copy(change.Creators[:], container.ConvertSlice(message.GetCreators(), DecodeCreator))
 	return change, nil
 }
 

@@ -60,8 +60,23 @@ type testNode struct {
 	// machines is indexed by group ID minus 1.
 	machines                     []*testMachine
 	isLogStalled, isStoreStalled bool
+	isOlderThanGroups            bool
 	// expectedErr is nil, or an error of Advance that only stops the node.
 	expectedErr error
+}
+
+// bootstrapDisk gives the disk a token, which makes it and its copies creators of every group.
+func (n *testNode) bootstrapDisk() { n.disk.OpenLifecycle(func() uint64 { return 1 }) }
+
+func (n *testNode) getCreation(ident.GroupID) Creation {
+	switch {
+	case n.isOlderThanGroups:
+		return CreatedInProcess
+	case n.disk.GetState().Token != 0:
+		return CreatedInDirectory
+	default:
+		return CreatedElsewhere
+	}
 }
 
 // testCluster starts every group on the first voterCount nodes. Group n prefers node n, then the following nodes.
@@ -98,6 +113,7 @@ func newCluster(t testing.TB, seed uint64, nodeCount, groupCount int, config Con
 		c.nodes = append(c.nodes, &testNode{id: ident.NodeID(index + 1), disk: memdisk.New()})
 	}
 	for _, node := range c.nodes {
+		node.bootstrapDisk()
 		c.startNode(node.id)
 	}
 	return c
@@ -123,7 +139,7 @@ func (c *testCluster) getStatus(id ident.NodeID) GroupStatus {
 func (c *testCluster) startNode(id ident.NodeID) {
 	node, config := c.getNode(id), c.config
 	config.Self, config.Log, config.Store = id, node.disk.GetLog(), node.disk.GetStore()
-	config.SetAside, config.Plan = node.disk, node.plan
+	config.SetAside, config.Plan, config.GetCreation = node.disk, node.plan, node.getCreation
 	config.Random = rand.New(rand.NewPCG(c.random.Uint64(), 0))
 	config.Send = func(to ident.NodeID, payload []byte, isUrgent bool) {
 		c.traceHash = crc32.Update(c.traceHash+uint32(c.now), crc32.IEEETable, payload)

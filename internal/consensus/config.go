@@ -29,6 +29,8 @@ type Config struct {
 	SetAside storage.Archive
 	// Plan has the groups that forced recoveries have changed.
 	Plan map[ident.GroupID]PlannedGroup
+	// GetCreation tells whether the node may start a group in epoch 0. The default starts none.
+	GetCreation func(group ident.GroupID) Creation
 	// OpenMachine creates the state machine of a replica that starts. waitForApply is nil unless Machine.Apply only
 	// queues its entry. It then returns once the queued entries are applied, with their error.
 	OpenMachine func(group ident.GroupID) (machine Machine, waitForApply func() error)
@@ -82,6 +84,9 @@ func (c *Config) setDefaults() {
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 32<<20)
 	c.RetainedBytes = cmp.Or(c.RetainedBytes, 16<<20)
 	c.SnapshotChunkBytes = min(cmp.Or(c.SnapshotChunkBytes, snapshotBytesPerTick), snapshotBytesPerTick)
+	if c.GetCreation == nil {
+		c.GetCreation = func(ident.GroupID) Creation { return CreatedElsewhere }
+	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
 

@@ -42,9 +42,6 @@ func (h *Host) ConfirmDescriptor(id ident.GroupID, authority ident.NodeID) {
 	}
 }
 
-// RequestDescriptor asks peer for its descriptor of a group.
-func (h *Host) RequestDescriptor(peer ident.NodeID, id ident.GroupID) { h.requestDescriptor(peer, id) }
-
 func (e *directoryEntry) awaitsDemotionCheck() bool {
 	return e.isDemotionUnchecked && e.disputed == nil
 }

@@ -68,21 +68,10 @@ func (g *group) isLogDamaged() bool { return g.directoryEntry.damage.log != "" }
 // isBarredFromLeading reports a condition that no election timeout ends.
 func (g *group) isBarredFromLeading() bool { return g.isCheckpointDamaged() || g.hasDamagedQuorum() }
 
-// hasDamagedQuorum reports that a committed entry may have been in damaged logs alone.
+// hasDamagedQuorum reports that a committed entry may have been in damaged or lost logs alone.
 func (g *group) hasDamagedQuorum() bool {
-	if g.recovery.isComplete {
-		return false
-	}
-	damagedCount := 0
-	if g.isVoter() && g.isLogDamaged() {
-		damagedCount++
-	}
-	for _, m := range g.members {
-		if m.isVoter && m.report.isLogDamaged {
-			damagedCount++
-		}
-	}
-	return damagedCount > g.getRemoteQuorum()
+	mayLackEntries := func(report positionReport) bool { return report.isLogDamaged || report.isBlank }
+	return !g.recovery.isComplete && g.isQuorum(g.mayLackEntries(), mayLackEntries)
 }
 
 func (g *group) saveDamage(damage replicaDamage) {
@@ -212,7 +201,7 @@ func (h *Host) rewriteNodeKeys(damage storage.DamageList) {
 		batch.Writes = h.config.ListNodeWrites()
 	}
 	unknownEntries := storage.KeyRange{Lower: getDirectoryKey(ident.GroupID(len(h.directory.entries))), Upper: []byte{directoryKeyPrefix + 1}}
-	if h.hasLostEntries = h.hasLostEntries || !h.knowsAllGroups && damage.CheckRange(unknownEntries) != nil; h.hasLostEntries {
+	if h.hasLostEntries = h.hasLostEntries || damage.CheckRange(unknownEntries) != nil; h.hasLostEntries {
 		batch.Writes = append(batch.Writes, storage.Write{Key: []byte(lostEntriesKey), Value: []byte{directoryVersion}})
 	}
 	for _, e := range h.directory.entries {

@@ -239,7 +239,9 @@ func (h *Host) advanceReplicaStart(e *directoryEntry) {
 	case e.ticket > h.durableTicket:
 	case e.resetPosition > h.wal.durablePosition:
 	case e.hasReplica:
-		h.addGroup(e).loadCheckpoint()
+		g := h.addGroup(e)
+		g.loadCheckpoint()
+		g.loadBlankState()
 	case e.resetPosition == 0:
 		// A record of term 0 makes a replay discard the earlier records of its group.
 		e.resetPosition = h.wal.appendRecord(&group{id: e.id}, entryID{}, nil)

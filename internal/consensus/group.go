@@ -81,6 +81,7 @@ type group struct {
 	relocation relocation
 	checkpointState
 	repairState
+	blankState
 	digestState
 	inbound        *inboundSnapshot
 	lastTransferID transferID
@@ -182,6 +183,7 @@ func (g *group) stepNode(message *raftpb.Message) {
 func (g *group) runTimers() {
 	g.processReady()
 	g.ensureIncarnation()
+	g.advanceBlankState()
 	if !g.recovery.isComplete && g.isMember() {
 		g.advanceRecovery()
 	}

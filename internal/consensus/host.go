@@ -47,8 +47,8 @@ type Host struct {
 	// damageTicket is the last batch that recorded or removed damage.
 	damageTicket storage.Ticket
 	logDamage    storage.LogDamage
-	// hasLostEntries reports that the store has lostEntriesKey, and knowsAllGroups a call of ConfirmGroups.
-	hasLostEntries, knowsAllGroups bool
+	// hasLostEntries reports that the store has lostEntriesKey.
+	hasLostEntries bool
 	// isStoreOld reports that the log of some replica started after its checkpoint.
 	isStoreOld     bool
 	lastTransferID uint64

@@ -14,7 +14,7 @@ func TestLateGroupWithoutLogAndStore(t *testing.T) {
 		c.truncateLog(3)
 		c.restartWithoutGroups(3)
 	}
-	confirmGroups := func(c *testCluster) { c.getNode(3).host.ConfirmGroups() }
+	nameProcess := func(c *testCluster) { c.getNode(3).isOlderThanGroups = true }
 	for name, test := range map[string]struct {
 		steps     []func(*testCluster)
 		isDamaged bool
@@ -22,8 +22,8 @@ func TestLateGroupWithoutLogAndStore(t *testing.T) {
 		"at once":                         {nil, true},
 		"after the store's repair":        {[]func(*testCluster){waitForRepair}, true},
 		"after a restart":                 {[]func(*testCluster){waitForRepair, restartNode, waitForRepair}, true},
-		"created after the confirmation":  {[]func(*testCluster){waitForRepair, confirmGroups}, false},
-		"created after a further restart": {[]func(*testCluster){waitForRepair, confirmGroups, restartNode}, false},
+		"created in this process":         {[]func(*testCluster){waitForRepair, nameProcess}, false},
+		"created after a further restart": {[]func(*testCluster){waitForRepair, restartNode, nameProcess}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSettledCluster(t, rareCheckpoints)

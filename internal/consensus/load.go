@@ -17,8 +17,8 @@ import (
 // belong to a deleted one. Damage may also hide a group from Config.Groups, so the Host keeps the data of every
 // unknown group until SetDescriptor names it.
 
-// lostEntriesKey is in the store from the repair of damage that may have hidden the entries of unknown groups, until
-// ConfirmGroups. An absent entry then counts as damaged. The value is directoryVersion.
+// lostEntriesKey is in the store from the repair of damage that may have hidden the entries of unknown groups. The node
+// then cannot tell whether it has started such a group before. The value is directoryVersion.
 const lostEntriesKey = "l"
 
 // loadLostEntries reads lostEntriesKey.
@@ -29,21 +29,6 @@ func (h *Host) loadLostEntries() error {
 	}
 	h.hasLostEntries = value != nil || err != nil
 	return nil
-}
-
-// ConfirmGroups reports that SetDescriptor has named every group that existed at the start of this process.
-func (h *Host) ConfirmGroups() {
-	if h.hasLostEntries {
-		// publishChanges may not have stored the damage of an entry without a replica yet.
-		writes := []storage.Write{{Key: []byte(lostEntriesKey)}}
-		for _, e := range h.directory.entries {
-			if e != nil && !e.hasReplica {
-				writes = append(writes, e.encodeWrite())
-			}
-		}
-		h.config.Store.Commit(storage.Batch{Writes: writes})
-	}
-	h.hasLostEntries, h.knowsAllGroups = false, true
 }
 
 // loadReplicas runs at startup.
@@ -94,6 +79,7 @@ func (h *Host) restoreReplicas(groups ...*group) {
 	for _, g := range groups {
 		g.loadCheckpoint()
 		g.adoptLoggedDescriptors()
+		g.loadBlankState()
 		g.applyCommitted()
 	}
 }
@@ -150,7 +136,7 @@ func (h *Host) claimRecords(e *directoryEntry) {
 	if e.readError != nil && mayLackRecords {
 		// The node may have had a replica, or a record of earlier damage to its log.
 		e.damage.log = e.readError.Error()
-	} else if h.hasLostEntries && !e.wasStored && mayLackRecords {
+	} else if h.mayHaveLostEntry(e) && mayLackRecords {
 		e.damage.log = "the node has lost its descriptors, and may have had a replica of the group"
 	}
 	if e.isGenerationUnknown {
@@ -163,6 +149,11 @@ func (h *Host) claimRecords(e *directoryEntry) {
 		}
 	}
 	h.markUnsettled(e)
+}
+
+// mayHaveLostEntry ignores a group whose new replica would be blank anyway, and one that is younger than this process.
+func (h *Host) mayHaveLostEntry(e *directoryEntry) bool {
+	return h.hasLostEntries && !e.wasStored && (e.hasReplica || h.config.GetCreation(e.id) == CreatedInDirectory)
 }
 
 // hasLaterDescriptor reports that the log is more recent than the store, which has stored.

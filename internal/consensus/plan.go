@@ -11,7 +11,7 @@ type PlannedGroup struct {
 	Descriptor topology.Descriptor
 	// KeepsReplica is false if the node must set its replica aside.
 	KeepsReplica bool
-	// IsCreator reports that the node starts the group again without data.
+	// IsCreator reports that the node's replica is not blank, although it is empty or incomplete.
 	IsCreator bool
 	// SalvagedLog, unless nil, is the end of the log of a damaged replica that continues with whatever it can read.
 	SalvagedLog *topology.LogPosition

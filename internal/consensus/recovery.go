@@ -34,10 +34,12 @@ type positionReport struct {
 	term                              uint64
 	last                              entryID
 	isLogDamaged, isBarredFromLeading bool
+	isBlank                           bool
 }
 
 func readPositionReport(r *wire.Reader) positionReport {
-	return positionReport{term: getOrdinal(r), last: getEntryID(r), isLogDamaged: r.GetBool(), isBarredFromLeading: r.GetBool()}
+	return positionReport{term: getOrdinal(r), last: getEntryID(r),
+		isLogDamaged: r.GetBool(), isBarredFromLeading: r.GetBool(), isBlank: r.GetBool()}
 }
 
 func (m *member) hasReported() bool { return m.reportedAt != distantPast }
@@ -67,6 +69,7 @@ func (g *group) sendPositionReport(m *member) {
 	putEntryID(w, g.log.getLastID())
 	w.PutBool(g.isLogDamaged())
 	w.PutBool(g.isBarredFromLeading())
+	w.PutBool(g.isBlank)
 	g.sendMessage(m, false)
 }
 
@@ -134,13 +137,15 @@ func (g *group) advanceRecovery() {
 	if g.leader == 0 || !hasAllReports {
 		g.requestDueReports()
 	}
-	if hasAllReports {
+	// Blank voters must not follow a leader that their lost disks may have deposed.
+	if hasAllReports && !g.hasBlankQuorum() {
 		g.joinRaft()
 	}
 	if g.isCheckpointDamaged() {
 		return
 	}
 	if applied := g.log.getID(g.appliedIndex); state.finalPosition == 0 && g.leader != 0 && applied.term == g.term && g.mayVoteFor(applied) {
+		g.endBlankState()
 		state.finalPosition = g.lastPosition
 	}
 	if state.finalPosition != 0 && state.finalPosition <= h.wal.durablePosition {

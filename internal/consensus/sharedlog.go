@@ -56,8 +56,10 @@ func (l *sharedLog) appendRecord(g *group, previous entryID, entries []*raftpb.E
 	w.PutInt(0)
 	w.PutBool(false)
 	// The record that starts a replica has no directory entry.
-	if g.hasLoggedDamage = g.directoryEntry != nil && g.isLogDamaged(); g.hasLoggedDamage {
-		w.PutBool(true)
+	g.hasLoggedDamage = g.directoryEntry != nil && g.isLogDamaged()
+	if g.hasLoggedDamage || g.isBlank {
+		w.PutBool(g.hasLoggedDamage)
+		w.PutBool(g.isBlank)
 	}
 	parts = append(parts, w.Data[start:])
 	l.lastPosition = l.log.Append(parts...)
@@ -144,6 +146,7 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 		r.GetInt()
 		r.GetBool()
 		decoded.isLogDamaged = r.HasMore() && r.GetBool()
+		decoded.isBlank = r.HasMore() && r.GetBool()
 	}
 	if r.Err != nil {
 		return fmt.Errorf("record %d: %w", position, r.Err)
@@ -169,6 +172,7 @@ type groupRecord struct {
 	previous          entryID
 	entries           []*raftpb.Entry
 	isLogDamaged      bool
+	isBlank           bool
 }
 
 func (r groupRecord) startsReplica() bool { return r.term == 0 }
@@ -176,6 +180,7 @@ func (r groupRecord) startsReplica() bool { return r.term == 0 }
 func (g *group) replayRecord(record groupRecord) {
 	position, commitIndex, previous, entries := record.position, record.commitIndex, record.previous, record.entries
 	g.lastPosition, g.term, g.hasLoggedDamage = position, record.term, record.isLogDamaged
+	g.isBlank = record.isBlank
 	isNewReplica := record.startsReplica()
 	if isNewReplica {
 		g.detached = nil

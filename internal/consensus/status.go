@@ -52,8 +52,10 @@ type GroupStatus struct {
 	Damage string
 	// IsCheckpointDamaged is false if only the log is damaged.
 	IsCheckpointDamaged bool
-	// MayLackEntries reports that the log is empty or damaged, and so may lack entries that the replica has acknowledged.
+	// MayLackEntries reports that the replica is blank, empty or damaged, and so may lack entries that it has acknowledged.
 	MayLackEntries bool
+	// HasBlankQuorum reports that the replica has stopped, because a quorum of the voters is blank.
+	HasBlankQuorum bool
 	// IsCheckpointLost reports that no key of the checkpoint is readable, and that the log cannot replace it.
 	IsCheckpointLost bool
 	// IsDivergent reports that the leader of Term lacks a committed entry of the replica.
@@ -81,7 +83,8 @@ func (h *Host) GetStatus() []GroupStatus {
 			Damage:      g.getReportedDamage(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
 			VerifiedIndex: g.verifiedIndex, IsDigestDisputed: g.isDigestDisputed(),
 			IsCheckpointLost: g.isCheckpointLost(), IsDivergent: h.GetDivergentTerm(g.id) != 0,
-			MayLackEntries: g.isLogDamaged() || !g.hasEntries(),
+			MayLackEntries: g.mayLackEntries() || !g.hasEntries(),
+			HasBlankQuorum: !g.recovery.isComplete && g.hasBlankQuorum(),
 			WaitingFor:     g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
 			IsSetAsideDue: g.directoryEntry.isSetAsideDue,
 		}

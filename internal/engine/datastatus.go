@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -17,8 +18,8 @@ type DataStatus struct {
 	Integrity    storage.Integrity
 	// DivergedGroups is the result of consensus.Host.ListDivergedGroups.
 	DivergedGroups []ident.GroupID
-	// IsTopologyConfirmed is the result of progress.Tracker.IsTopologyConfirmed.
-	IsTopologyConfirmed bool
+	// Creator identifies the node's data directory and process.
+	Creator topology.Creator
 	// Progress has an element for each replica.
 	Progress map[ident.GroupID]progress.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
@@ -28,7 +29,7 @@ type DataStatus struct {
 func (e *Engine) addDataStatus(status *Status) {
 	status.Integrity, status.DivergedGroups = e.store.GetIntegrity(), e.host.ListDivergedGroups()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
-	status.IsTopologyConfirmed = e.progress.IsTopologyConfirmed()
+	status.Creator = e.describeCreator()
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.peers.ListInstancePeers())
 	}

@@ -29,6 +29,7 @@ func (e *Engine) openHost(config *Config, durable *topology.Topology, plan *reco
 		CloseMachine:       e.closeMachine,
 		IsSlow:             e.isNodeSlow,
 		Plan:               plan.GetNodeGroups(config.Self),
+		GetCreation:        e.getCreation,
 		IsMachineLeading:   e.isMachineLeading,
 		IsUnloggedMove:     e.isUnloggedMove,
 		ChecksDemotions:    true,

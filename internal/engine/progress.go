@@ -12,9 +12,9 @@ import (
 func (e *Engine) initProgress(config *Config, state generation.State, plan *recovery.Plan) {
 	e.progress = progress.NewTracker(progress.Config{
 		Self:            config.Self,
+		Incarnation:     e.incarnation,
 		Topology:        config.Topology,
-		MaxWitnessCount: peers.MaxFullMeshNodes,
-		ElectionTimeout: e.settings.ElectionTimeout,
+MaxWitnessCount: peers.MaxFullMeshNodes,
 		Clock:           e.clock,
 		Random:          rand.New(e.random),
 		Logger:          e.logger,

@@ -50,8 +50,7 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 		Process:          getProcessStatus(s.clock.origin),
 		OneShotDurations: &adminv1.Histogram{Counts: status.Counters.OneShotDuration.Counts[:]},
 		HotRecords:       container.ConvertSlice(s.getEngine().FindHotRecords(admin.MaxHotRecords), s.convertHotRecord),
-
-		IsTopologyUnconfirmed: !status.IsTopologyConfirmed,
+		Creator:          admin.EncodeCreator(status.Creator),
 	}
 	for _, usage := range status.Coordinators {
 		result.Coordinators = append(result.Coordinators, s.convertUsage(usage))

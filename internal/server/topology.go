@@ -100,12 +100,11 @@ func (c controlledCluster) FetchState(node ident.NodeID) *membership.NodeState {
 	if err != nil {
 		return nil
 	}
-	state := &membership.NodeState{Version: int(status.TopologyVersion), IsUnconfirmed: status.IsTopologyUnconfirmed,
+	state := &membership.NodeState{Version: int(status.TopologyVersion), Creator: admin.DecodeCreator(status.Creator),
 		Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, replica := range status.Replicas {
 		state.Replicas[ident.GroupID(replica.GroupId)] = membership.ReplicaState{
 			Role: consensus.Role(replica.Role), Epoch: replica.Epoch, WaitReason: replica.WaitReason, NeedsHandover: replica.IsHandingOver,
-			Term: replica.Term, HasBeenCurrent: replica.HasBeenCurrent,
 		}
 	}
 	return state

@@ -12,7 +12,7 @@ import (
 func TestRemovedVoterWithoutEvidenceKeepsReplica(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
-	source := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-1", "site-2"}})
+	source := s.addSiteOnItsNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-1", "site-2"}})
 	s.waitUntil("the first commit", func() bool {
 		groups := source.GetEngine().GetStatus().Groups
 		return len(groups) == 2 && groups[0].CommitIndex > 0 && groups[1].CommitIndex > 0

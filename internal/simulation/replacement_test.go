@@ -207,10 +207,6 @@ func TestNewMachinesWithTheFirstClusterFile(t *testing.T) {
 func TestAddedSiteServesWhileANodeIsDown(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
-	// commitChange bypasses the controller, which waits for this confirmation before it adds a site.
-	for _, follower := range s.GetNodes()[:2] {
-		s.waitUntil("a confirmed topology", func() bool { return follower.GetEngine().GetStatus().IsTopologyConfirmed })
-	}
 	s.commitChange(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "added", ShardCount: 1, CoordinatorCount: 1,
 		ReplicaSites: [...]string{"site-1", "site-2"}})
 	s.GetNode(5).Crash(true)

@@ -57,6 +57,8 @@ func TestRestartedMajorityRewindsClock(t *testing.T) {
 	t.Parallel()
 	const downtime = 6 * time.Second
 	s := startScenario(t, protocol.NewSettings())
+	// The fence clock starts at the bootstrap.
+	origin := s.GetTime() - time.Duration(s.GetNode(1).GetEngine().GetStatus().Now)
 	restarted := []ident.NodeID{2, 3, 4, 5, 6, 7}
 	for _, id := range restarted {
 		s.GetNode(id).Crash(false)
@@ -70,7 +72,7 @@ func TestRestartedMajorityRewindsClock(t *testing.T) {
 	s.restoreLinks(1, restarted...)
 	s.RunFor(2 * time.Second)
 	for _, node := range s.GetNodes() {
-		if lag := s.GetTime() - time.Duration(node.GetEngine().GetStatus().Now); lag > 100*time.Millisecond {
+		if lag := s.GetTime() - origin - time.Duration(node.GetEngine().GetStatus().Now); lag > 100*time.Millisecond {
 			t.Fatalf("the fence clock of node %d is %s behind real time, although node 1 never stopped", node.GetID(), lag)
 		}
 	}

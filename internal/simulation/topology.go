@@ -196,13 +196,17 @@ func (c controlledCluster) FetchState(id ident.NodeID) *membership.NodeState {
 	if !c.isReachable(id) {
 		return nil
 	}
-	status := c.cluster.GetNode(id).GetEngine().GetStatus()
-	state := &membership.NodeState{Version: status.Topology.GetVersion(), IsUnconfirmed: !status.IsTopologyConfirmed,
+	return GetNodeState(c.cluster.GetNode(id))
+}
+
+// GetNodeState returns what a running node tells a controller.
+func GetNodeState(node *harness.Node) *membership.NodeState {
+	status := node.GetEngine().GetStatus()
+	state := &membership.NodeState{Version: status.Topology.GetVersion(), Creator: status.Creator,
 		Replicas: map[ident.GroupID]membership.ReplicaState{}}
 	for _, group := range status.Groups {
 		step := status.Steps[group.Group]
-		state.Replicas[group.Group] = membership.ReplicaState{Role: group.Role, Epoch: group.Epoch, WaitReason: step.WaitReason, NeedsHandover: step.NeedsHandover,
-			Term: group.Term, HasBeenCurrent: status.Progress[group.Group].HasBeenCurrent}
+		state.Replicas[group.Group] = membership.ReplicaState{Role: group.Role, Epoch: group.Epoch, WaitReason: step.WaitReason, NeedsHandover: step.NeedsHandover}
 	}
 	return state
 }

@@ -2,7 +2,6 @@ package simulation_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -25,8 +23,19 @@ import (
 
 // proposeChange bypasses the controller's checks, and returns the error of the transaction.
 func (s *scenario) proposeChange(previous *topology.Topology, change topology.Change) *txerror.Error {
+	if change.Kind == topology.ChangeAddSite && !change.HasCreators() {
+		change.Creators = s.selectCreators(change.ReplicaSites)
+	}
 	arguments := append([]byte{byte(previous.GetVersion())}, topologyrecord.EncodeChanges(append(slices.Clip(previous.Changes), change))...)
 	return s.waitForResponse(s.GetNode(1).Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: membership.ProcedureName, Arguments: arguments})).Err
+}
+
+// selectCreators returns the first nodes of replicaSites, and the last node of the initial sites.
+func (s *scenario) selectCreators(replicaSites [2]string) (creators topology.Creators) {
+	for index, name := range append(replicaSites[:], s.topology.Sites[siteCount-1].Name) {
+		creators[index] = s.GetNode(s.topology.FindSite(name).Nodes[0]).GetEngine().GetStatus().Creator
+	}
+	return creators
 }
 
 // commitChange returns once every node routes by the new version.
@@ -46,7 +55,34 @@ func (s *scenario) addNode(change topology.Change) *harness.Node {
 	s.commitChange(change)
 	node := s.AddNode(s.topology)
 	node.Start()
-	s.waitUntil("a settled node", func() bool { return node.GetEngine().GetStatus().IsSettled })
+	s.waitUntilPlaced(node)
+	return node
+}
+
+// waitUntilPlaced waits until the groups of a new node have moved to it.
+func (s *scenario) waitUntilPlaced(node *harness.Node) {
+	s.t.Helper()
+	isMoving := func(group topology.Group) bool {
+		return slices.Contains(group.Initial.Placement, node.GetID()) && !group.Descriptor.IsPlaced()
+	}
+	s.waitUntil("a settled node", func() bool {
+		status := node.GetEngine().GetStatus()
+		return status.IsSettled && !slices.ContainsFunc(status.Topology.Groups, isMoving)
+	})
+	s.topology = node.GetEngine().GetTopology()
+}
+
+// addSiteOnItsNode makes the new node an initial voter, as add-site did below cluster version 8.
+func (s *scenario) addSiteOnItsNode(change topology.Change) *harness.Node {
+	s.t.Helper()
+	disk, followers := memdisk.New(), s.selectCreators(change.ReplicaSites)
+	token := topology.Nonce(disk.OpenLifecycle(s.GetRandom().Uint64).GetState().Token)
+	change.Creators = topology.Creators{{Node: change.Node, Token: token}, followers[0], followers[1]}
+	s.commitChange(change)
+	node := s.AddNode(s.topology)
+	node.ReplaceDisk(disk)
+	node.Start()
+	s.waitUntilPlaced(node)
 	return node
 }
 
@@ -184,152 +220,72 @@ func TestRemovedNodeIsTrusted(t *testing.T) {
 	}
 }
 
-// The topology replaces the leader of a new site's groups, which a controller took for unstarted. No logged descriptor follows.
+func (s *scenario) applyToLinks(action func(*harness.Link), id ident.NodeID, peers ...ident.NodeID) {
+	for _, peer := range peers {
+		action(s.GetLink(id, peer))
+		action(s.GetLink(peer, id))
+	}
+}
+
+// Below cluster version 8, the topology could replace the leader of a new site's groups. No logged descriptor follows.
 func TestReplacedInitialVoterDeletesReplicas(t *testing.T) {
 	t.Parallel()
-	for name, isRemoved := range map[string]bool{"member": false, "removed during a partition": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startScenario(t, protocol.NewSettings())
-			source := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-1", "site-2"}})
-			s.RunFor(time.Second)
-			var links []*harness.Link
-			for id := ident.NodeID(1); id <= siteCount; id++ {
-				links = append(links, s.GetLink(id, source.GetID()), s.GetLink(source.GetID(), id))
-			}
-			for _, link := range links {
-				link.Cut()
-			}
-			voters := [...]string{"node-3", "node-1", "node-2"}
-			changes := []topology.Change{{Kind: topology.ChangeRecordVoters, Group: "added/shard-1", Voters: voters},
-				{Kind: topology.ChangeRecordVoters, Group: "added/coordinator-1", Voters: voters}}
-			if isRemoved {
-				changes = append(changes, topology.Change{Kind: topology.ChangeRemoveNode, Node: "source"})
-			}
-			for _, change := range changes {
-				if err := s.proposeChange(s.GetNode(1).GetEngine().GetTopology(), change); err != nil {
-					t.Fatal(err)
-				}
-				s.RunFor(2 * time.Second)
-			}
-			for _, link := range links {
-				link.Restore()
-			}
-			if isRemoved {
-				s.RunFor(time.Minute)
-				var violation error
-				if replicaCount := len(source.GetEngine().GetStatus().Groups); replicaCount != 0 {
-					violation = fmt.Errorf("the removed node has %d replicas, expected 0", replicaCount)
-				}
-				knownbug.ExpectFailure(t, "removed-initial-voter-keeps-replica", violation)
-			} else {
-				s.waitUntil("the deletion of the replicas", func() bool { return len(source.GetEngine().GetStatus().Groups) == 0 })
-			}
-			if d := s.GetNode(1).GetEngine().GetTopology().FindGroup("added/shard-1").Descriptor; d.Epoch != 0 {
-				t.Errorf("the shard has descriptor %+v, expected epoch 0", d)
-			}
-		})
-	}
-}
-
-// The followers of a site that is really new count as having seen its creation, also if they have no replica of shard 1.
-func TestConfirmedFollowerSeesCreation(t *testing.T) {
-	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
-	followers := []*harness.Node{s.GetNode(4), s.GetNode(5)}
-	for _, node := range followers {
-		s.waitUntil("a confirmed topology", func() bool { return node.GetEngine().GetStatus().IsTopologyConfirmed })
-	}
-	s.commitChange(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-4", "site-5"}})
-	shard := s.topology.FindGroup("added/shard-1").ID
-	for _, node := range followers {
-		s.waitUntil("a current replica", func() bool { return node.GetEngine().GetStatus().Progress[shard].HasBeenCurrent })
-	}
-}
-
-// The paused leader of shard 1 is deposed. After it resumes, it sends marks to a restarted node until it steps down.
-func TestDeposedLeaderConfirmsNoTopology(t *testing.T) {
-	t.Parallel()
-	checkDeposedLeader(t, false)
-}
-
-// The second pause outlasts the restarted node's wait, but adds little to the leader's elapsed time.
-func TestTwicePausedLeaderConfirmsNoTopology(t *testing.T) {
-	t.Parallel()
-	checkDeposedLeader(t, true)
-}
-
-func checkDeposedLeader(t *testing.T, hasSecondPause bool) {
-	t.Helper()
-	s := startScenario(t, protocol.NewSettings())
-	leader, restarted := s.GetNode(1), s.GetNode(5)
-	leader.Pause()
-	for id := ident.NodeID(2); id <= siteCount; id++ {
-		if id != restarted.GetID() {
-			for _, isolated := range []ident.NodeID{leader.GetID(), restarted.GetID()} {
-				s.GetLink(id, isolated).Cut()
-				s.GetLink(isolated, id).Cut()
-			}
+	source := s.addSiteOnItsNode(siteAddition)
+	s.RunFor(time.Second)
+	s.applyToLinks((*harness.Link).Cut, source.GetID(), 1, 2, 3, 4, 5, 6, 7)
+	for _, group := range []string{"added/shard-1", "added/coordinator-1"} {
+		change := topology.Change{Kind: topology.ChangeRecordVoters, Group: group, Voters: [...]string{"node-3", "node-1", "node-2"}}
+		if err := s.proposeChange(s.GetNode(1).GetEngine().GetTopology(), change); err != nil {
+			t.Fatal(err)
 		}
-	}
-	restarted.Crash(true)
-	restarted.Start()
-	s.RunFor(3 * time.Second)
-	leader.Resume()
-	if hasSecondPause {
-		s.RunFor(150 * time.Millisecond)
-		leader.Pause()
 		s.RunFor(2 * time.Second)
-		leader.Resume()
 	}
-	s.RunFor(5 * time.Second)
-	if restarted.GetEngine().GetStatus().IsTopologyConfirmed {
-		t.Error("node 5 has confirmed its topology with a leader that has no quorum")
+	s.applyToLinks((*harness.Link).Restore, source.GetID(), 1, 2, 3, 4, 5, 6, 7)
+	s.waitUntil("the deletion of the replicas", func() bool { return len(source.GetEngine().GetStatus().Groups) == 0 })
+	if d := s.GetNode(1).GetEngine().GetTopology().FindGroup("added/shard-1").Descriptor; d.Epoch != 0 {
+		t.Errorf("the shard has descriptor %+v, expected epoch 0", d)
 	}
 }
 
 // A follower that has committed in a new site's shard restarts on a disk from before that site, and becomes current
-// beside nodes that lack the site too. A controller takes HasBeenCurrent in term 0 as proof that the shard never started.
+// beside nodes that lack the site too. It must not take the change for the creation of the shard.
 func TestOldDiskSeesCreationAgain(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, protocol.NewSettings())
-	applyToLinks := func(action func(*harness.Link), id ident.NodeID, peers ...ident.NodeID) {
-		for _, peer := range peers {
-			action(s.GetLink(id, peer))
-			action(s.GetLink(peer, id))
-		}
-	}
 	follower, staleNodes := s.GetNode(5), []ident.NodeID{6, 7}
 	s.RunFor(time.Second)
 	oldDisk := follower.CloneDisk()
 	for _, id := range staleNodes {
-		applyToLinks((*harness.Link).Cut, id, 1, 2, 3, 4, 5)
+		s.applyToLinks((*harness.Link).Cut, id, 1, 2, 3, 4, 5)
 	}
 	s.RunFor(4 * time.Second)
 	change := topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-5", "site-3"}}
+	change.Creators = s.selectCreators(change.ReplicaSites)
+	change.Creators[2] = s.GetNode(4).GetEngine().GetStatus().Creator
 	if err := s.proposeChange(s.topology, change); err != nil {
 		t.Fatal(err)
 	}
 	s.waitUntil("the new version", func() bool { return follower.GetEngine().GetTopology().GetVersion() > 0 })
 	s.topology = follower.GetEngine().GetTopology()
 	source, shard := s.AddNode(s.topology), s.topology.FindGroup("added/shard-1").ID
-	applyToLinks((*harness.Link).Cut, source.GetID(), staleNodes...)
+	s.applyToLinks((*harness.Link).Cut, source.GetID(), staleNodes...)
 	source.Start()
 	s.RunFor(10 * time.Second)
-	applyToLinks((*harness.Link).Cut, 3, source.GetID(), follower.GetID())
+	s.applyToLinks((*harness.Link).Cut, 3, source.GetID(), follower.GetID())
 	s.commitTransaction(source.GetID(), func(root *activity.Activity) error { return s.writeCounter(root, siteCount+1, "x", 1) })
 
 	source.Crash(true)
 	follower.Crash(true)
 	follower.ReplaceDisk(oldDisk)
-	applyToLinks((*harness.Link).Cut, follower.GetID(), 1, 2, 4)
-	applyToLinks((*harness.Link).Restore, follower.GetID(), staleNodes...)
+	s.applyToLinks((*harness.Link).Cut, follower.GetID(), 1, 2, 4)
+	s.applyToLinks((*harness.Link).Restore, follower.GetID(), staleNodes...)
 	follower.Start()
 	s.RunFor(12 * time.Second)
 	if version := follower.GetEngine().GetTopology().GetVersion(); version != 0 {
 		t.Fatalf("the follower has topology version %d, expected 0", version)
 	}
-	applyToLinks((*harness.Link).Restore, follower.GetID(), 1, 2, 4)
+	s.applyToLinks((*harness.Link).Restore, follower.GetID(), 1, 2, 4)
 	s.RunFor(10 * time.Second)
 
 	status := follower.GetEngine().GetStatus()
@@ -337,26 +293,48 @@ func TestOldDiskSeesCreationAgain(t *testing.T) {
 	if index < 0 {
 		t.Fatal("the follower has no replica of the added shard")
 	}
-	if status.Groups[index].Term == 0 && status.Progress[shard].HasBeenCurrent {
-		t.Errorf("node %d reports HasBeenCurrent in term 0 of group %d, whose commit it has lost", follower.GetID(), shard)
+	if status.Groups[index].Term != 0 || !status.Progress[shard].NeedsEvidence {
+		t.Errorf("node %d has joined or needs no evidence in group %d, whose commit it has lost", follower.GetID(), shard)
 	}
 }
 
-func TestWipedFollowerAwaitsAllWitnesses(t *testing.T) {
+func TestWipedVotersStopAddedShard(t *testing.T) {
 	t.Parallel()
-	if err := checkWitnessWait(t); err != nil {
-		t.Error(err)
+	s, shard := loseCommitOfAddedSite(t, false)
+	for _, id := range []ident.NodeID{5, siteCount + 1} {
+		if !slices.ContainsFunc(s.GetNode(id).GetEngine().GetStatus().Groups, func(replica consensus.GroupStatus) bool {
+			return replica.Group == shard && replica.HasBlankQuorum && replica.Leader == 0
+		}) {
+			t.Errorf("node %d has not stopped its replica of group %d", id, shard)
+		}
 	}
 }
 
-// checkWitnessWait wipes the two nodes with a commit of an added site, and stops the only witness. The follower starts with
-// a topology from before that site, and receives a mark of shard 1's leader before the missing change.
-func checkWitnessWait(t *testing.T) error {
+// The follower's disk has the token that the change names, but its process is another one.
+func TestEarlierFollowerSeesCreationAgain(t *testing.T) {
+	t.Parallel()
+	s, shard := loseCommitOfAddedSite(t, true)
+	if !slices.ContainsFunc(s.GetNodes(), func(node *harness.Node) bool {
+		return node.IsRunning() && slices.Contains(node.GetEngine().GetStatus().Progress[shard].AwaitedWitnesses, 6)
+	}) {
+		t.Errorf("no leader of group %d waits for node 6, which has the only evidence of a lost commit", shard)
+	}
+}
+
+// loseCommitOfAddedSite replaces the disks of the two nodes with a commit of an added site, and stops the only witness.
+// The follower starts with a topology from before that site, on an old disk or an empty one, and receives a mark of
+// shard 1's leader before the missing change.
+func loseCommitOfAddedSite(t *testing.T, hasOldDisk bool) (*scenario, ident.GroupID) {
 	t.Helper()
 	s := startScenario(t, protocol.NewSettings())
-	source := s.addNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-5", "site-3"}})
+	followerDisk := memdisk.New()
+	if hasOldDisk {
+		followerDisk = s.GetNode(5).CloneDisk()
+	}
+	source := s.addSiteOnItsNode(topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1,
+		ReplicaSites: [...]string{"site-5", "site-3"}})
 	shard := s.topology.FindGroup("added/shard-1").ID
-	follower, lagging, witness := s.GetNode(5), s.GetNode(3), s.GetNode(6)
+	follower, witness := s.GetNode(5), s.GetNode(6)
 	minority, majority := []*harness.Node{source, follower, witness}, []ident.NodeID{1, 2, 3, 4, 7}
 	s.RunFor(2 * time.Second)
 	for _, node := range minority {
@@ -373,7 +351,7 @@ func checkWitnessWait(t *testing.T) error {
 		node.Crash(true)
 	}
 	source.ReplaceDisk(memdisk.New())
-	follower.ReplaceDisk(memdisk.New())
+	follower.ReplaceDisk(followerDisk)
 	for _, node := range minority {
 		for _, id := range majority {
 			s.GetLink(id, node.GetID()).Restore()
@@ -391,11 +369,5 @@ func checkWitnessWait(t *testing.T) error {
 	s.RunFor(time.Second)
 	source.Start()
 	s.RunFor(10 * time.Second)
-
-	if !slices.ContainsFunc([]*harness.Node{source, follower, lagging}, func(node *harness.Node) bool {
-		return slices.Contains(node.GetEngine().GetStatus().Progress[shard].AwaitedWitnesses, witness.GetID())
-	}) {
-		return fmt.Errorf("no leader of group %d waits for node %d, which has the only evidence of a lost commit", shard, witness.GetID())
-	}
-	return nil
+	return s, shard
 }

@@ -68,5 +68,6 @@ func TestLostSiteIsReplacedUnaidedAndThenRemoved(t *testing.T) {
 	for _, index := range remaining {
 		d.startNode(index, "1")
 	}
+	d.runAsOperator(0, "bootstrap")
 	d.waitUntilHealthy(0, len(remaining))
 }

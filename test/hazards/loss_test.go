@@ -302,8 +302,7 @@ func TestRecoveryAcceptsLaterLoss(t *testing.T) {
 	for range 2 {
 		s.commitWriter(x)
 		s.wipeDisks(lossMembers...)
-		s.runFor(progressTimeout)
-		s.requireLossReported(shardX)
+		s.requireBlankQuorum(shardX, lossMembers...)
 		s.recoverAt(nodeX)
 		s.runFor(stepTimeout)
 		s.waitUntilSettled()
@@ -321,7 +320,7 @@ func TestRecoveredCoordinatorRepeatsTerm(t *testing.T) {
 	earlier.writeRecords(1, x)
 	earlier.commitTransaction()
 	s.wipeDisks(nodeA, nodeY, nodeZ)
-	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.hasLoss(nodeA, coordinatorA) }), "A reports no loss")
+	s.requireBlankQuorum(coordinatorA, nodeA, nodeY, nodeZ)
 	s.recoverAt(nodeA)
 	s.runFor(stepTimeout)
 	if term := s.getStatus(nodeA).Progress[coordinatorA].LastServedTerm; term <= uint64(earlierID.Term) {
@@ -372,12 +371,13 @@ func TestNewDirectoryJoinsFirstPeer(t *testing.T) {
 	s.requireSameInstance(nodeX, nodeB)
 }
 
-// A creates the instances. It and most other nodes have empty disks, and do not hear B.
+// Most nodes have empty disks and do not hear B, and an operator runs the bootstrap command.
 func TestInstanceCreatedBesideExisting(t *testing.T) {
 	s := newScenario(t)
 	wiped := []ident.NodeID{nodeA, nodeX, nodeY, nodeZ, nodeP, nodeQ}
 	s.partitionNode(nodeB, wiped...)
 	s.wipeDisks(wiped...)
+	s.startBootstrap()
 	s.runFor(progressTimeout)
 	s.requireSameInstance(nodeA, nodeB)
 }
@@ -453,6 +453,7 @@ func TestInstanceCreatedWithoutSpareNode(t *testing.T) {
 	s.runFor(time.Second)
 	s.partitionNode(nodeQ, wiped...)
 	s.wipeDisks(wiped...)
+	s.startBootstrap()
 	s.runFor(progressTimeout)
 	s.requireSameInstance(nodeA, nodeQ)
 }

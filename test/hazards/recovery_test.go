@@ -119,7 +119,7 @@ func TestRecoveryPrefersRefusingLeader(t *testing.T) {
 func TestElectedEmptyReplicaCountsAsData(t *testing.T) {
 	s := newLossScenario(t)
 	s.commitWriter(x)
-	s.wipeDisks(lossMembers...)
+	s.rollBackToBootstrap(lossMembers...)
 	s.requireLossReported(shardX)
 	if plan := s.planRecovery(nodeZ); len(plan.Kept) > 0 {
 		t.Fatalf("the plan is {%v}, expected an empty group", plan)

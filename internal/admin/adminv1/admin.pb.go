@@ -669,10 +669,10 @@ type NodeStatus struct {
 	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
 	// A running node of the cluster that the topology of this node lacks, or 0.
 	UnknownPeerId uint32 `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
-	// No leader of shard 1 has confirmed the node's topology since the node's start. add-site waits for that.
-	IsTopologyUnconfirmed bool             `protobuf:"varint,65,opt,name=is_topology_unconfirmed,json=isTopologyUnconfirmed,proto3" json:"is_topology_unconfirmed,omitempty"`
-	Scrub                 *ScrubStatus     `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
-	Directory             *DirectoryStatus `protobuf:"bytes,110,opt,name=directory,proto3" json:"directory,omitempty"`
+	// What add-site records of the node.
+	Creator   *Creator         `protobuf:"bytes,66,opt,name=creator,proto3" json:"creator,omitempty"`
+	Scrub     *ScrubStatus     `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	Directory *DirectoryStatus `protobuf:"bytes,110,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Empty unless the node is much slower than its neighbours: "processor", "disk", "network" or "overload".
 	SlowCause string `protobuf:"bytes,140,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The current delay from slow_cause.
@@ -927,11 +927,11 @@ func (x *NodeStatus) GetUnknownPeerId() uint32 {
 	return 0
 }
 
-func (x *NodeStatus) GetIsTopologyUnconfirmed() bool {
+func (x *NodeStatus) GetCreator() *Creator {
 	if x != nil {
-		return x.IsTopologyUnconfirmed
+		return x.Creator
 	}
-	return false
+	return nil
 }
 
 func (x *NodeStatus) GetScrub() *ScrubStatus {
@@ -1131,8 +1131,8 @@ type ReplicaStatus struct {
 	WaitReason string `protobuf:"bytes,51,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// The leader hands over because its replica is to go.
 	IsHandingOver bool `protobuf:"varint,52,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
-	// Since its node's start, the replica has seen its group's creation, or is known to have had its whole state.
-	HasBeenCurrent bool `protobuf:"varint,53,opt,name=has_been_current,json=hasBeenCurrent,proto3" json:"has_been_current,omitempty"`
+	// The replica waits for the recover command, because a quorum of its group's voters have lost their data.
+	HasBlankQuorum bool `protobuf:"varint,54,opt,name=has_blank_quorum,json=hasBlankQuorum,proto3" json:"has_blank_quorum,omitempty"`
 	// The term of the last leader in the log that served, or else of the last entry.
 	LastTerm uint64 `protobuf:"varint,60,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The state machine's entries in last_term; 0 if damage hides their number.
@@ -1298,9 +1298,9 @@ func (x *ReplicaStatus) GetIsHandingOver() bool {
 	return false
 }
 
-func (x *ReplicaStatus) GetHasBeenCurrent() bool {
+func (x *ReplicaStatus) GetHasBlankQuorum() bool {
 	if x != nil {
-		return x.HasBeenCurrent
+		return x.HasBlankQuorum
 	}
 	return false
 }
@@ -2228,7 +2228,9 @@ type TopologyChange struct {
 	// The two sites that replicate a new site, the nearest first.
 	ReplicaSites []string `protobuf:"bytes,9,rep,name=replica_sites,json=replicaSites,proto3" json:"replica_sites,omitempty"`
 	// The three nodes of "record-voters".
-	Voters        []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The three nodes on which the groups of "add-site" start. The cluster selects them, and ignores those of a goal.
+	Creators      []*Creator `protobuf:"bytes,11,rep,name=creators,proto3" json:"creators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2333,6 +2335,74 @@ func (x *TopologyChange) GetVoters() []string {
 	return nil
 }
 
+func (x *TopologyChange) GetCreators() []*Creator {
+	if x != nil {
+		return x.Creators
+	}
+	return nil
+}
+
+// Creator identifies a node's data directory, by its token, and the node's process, by its incarnation.
+type Creator struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Creator) Reset() {
+	*x = Creator{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Creator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Creator) ProtoMessage() {}
+
+func (x *Creator) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Creator.ProtoReflect.Descriptor instead.
+func (*Creator) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Creator) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Creator) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Creator) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // GroupPlacement is the descriptor of a group, with node names.
 type GroupPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2352,7 +2422,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2434,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2447,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2430,7 +2500,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2512,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2525,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type GetTopologyResponse struct {
@@ -2471,7 +2541,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2553,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2566,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -2535,7 +2605,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2617,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2630,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -2600,7 +2670,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2682,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2695,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -2672,7 +2742,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2754,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2767,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -2715,7 +2785,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2797,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2810,7 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
@@ -2793,7 +2863,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\x86\r\n" +
+	"waitingFor\"\x89\r\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2833,8 +2903,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
-	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x126\n" +
-	"\x17is_topology_unconfirmed\x18A \x01(\bR\x15isTopologyUnconfirmed\x123\n" +
+	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x123\n" +
+	"\acreator\x18B \x01(\v2\x19.fencetx.admin.v1.CreatorR\acreator\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12?\n" +
 	"\tdirectory\x18n \x01(\v2!.fencetx.admin.v1.DirectoryStatusR\tdirectory\x12\x1e\n" +
 	"\n" +
@@ -2843,7 +2913,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
 	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12\"\n" +
 	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12(\n" +
-	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaultsJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x06\b\xb4\x01\x10\xb5\x01J\x04\b@\x10A\"v\n" +
+	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaultsJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x06\b\xb4\x01\x10\xb5\x01J\x04\b@\x10AJ\x04\bA\x10B\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -2853,7 +2923,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xbf\b\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xc5\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -2874,7 +2944,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\vwait_reason\x183 \x01(\tR\n" +
 	"waitReason\x12&\n" +
 	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12(\n" +
-	"\x10has_been_current\x185 \x01(\bR\x0ehasBeenCurrent\x12\x1b\n" +
+	"\x10has_blank_quorum\x186 \x01(\bR\x0ehasBlankQuorum\x12\x1b\n" +
 	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +
@@ -2888,7 +2958,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15is_checkpoint_damaged\x18G \x01(\bR\x13isCheckpointDamaged\x12!\n" +
 	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
 	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
-	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputedJ\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\x92\x02\n" +
+	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputedJ\x04\b5\x106J\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -2954,7 +3024,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\v2(.fencetx.admin.v1.InjectLinkFaultRequestH\x00R\x04link\x12>\n" +
 	"\x04disk\x18\x04 \x01(\v2(.fencetx.admin.v1.InjectDiskFaultRequestH\x00R\x04diskB\a\n" +
 	"\x05fault\"\x19\n" +
-	"\x17InjectSiteFaultResponse\"\xb7\x02\n" +
+	"\x17InjectSiteFaultResponse\"\xee\x02\n" +
 	"\x0eTopologyChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2967,7 +3037,12 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x11coordinator_count\x18\b \x01(\rR\x10coordinatorCount\x12#\n" +
 	"\rreplica_sites\x18\t \x03(\tR\freplicaSites\x12\x16\n" +
 	"\x06voters\x18\n" +
-	" \x03(\tR\x06voters\"\xb1\x01\n" +
+	" \x03(\tR\x06voters\x125\n" +
+	"\bcreators\x18\v \x03(\v2\x19.fencetx.admin.v1.CreatorR\bcreators\"U\n" +
+	"\aCreator\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xb1\x01\n" +
 	"\x0eGroupPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x1a\n" +
@@ -3032,7 +3107,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3059,140 +3134,143 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*InjectSiteFaultRequest)(nil),      // 22: fencetx.admin.v1.InjectSiteFaultRequest
 	(*InjectSiteFaultResponse)(nil),     // 23: fencetx.admin.v1.InjectSiteFaultResponse
 	(*TopologyChange)(nil),              // 24: fencetx.admin.v1.TopologyChange
-	(*GroupPlacement)(nil),              // 25: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 26: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 27: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 28: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 29: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 30: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 31: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                      // 32: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 33: google.protobuf.Duration
-	(*Histogram)(nil),                   // 34: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 35: fencetx.admin.v1.HotRecord
-	(*DirectoryStatus)(nil),             // 36: fencetx.admin.v1.DirectoryStatus
-	(*timestamppb.Timestamp)(nil),       // 37: google.protobuf.Timestamp
-	(*LossEvidence)(nil),                // 38: fencetx.admin.v1.LossEvidence
-	(*BootstrapRequest)(nil),            // 39: fencetx.admin.v1.BootstrapRequest
-	(*GetBootstrapReportRequest)(nil),   // 40: fencetx.admin.v1.GetBootstrapReportRequest
-	(*ApplyBootstrapPlanRequest)(nil),   // 41: fencetx.admin.v1.ApplyBootstrapPlanRequest
-	(*GetOverviewRequest)(nil),          // 42: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 43: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 44: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 45: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 46: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 47: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 48: fencetx.admin.v1.InjectResourceFaultRequest
-	(*RecoverRequest)(nil),              // 49: fencetx.admin.v1.RecoverRequest
-	(*RunRecoveryStepRequest)(nil),      // 50: fencetx.admin.v1.RunRecoveryStepRequest
-	(*BootstrapResponse)(nil),           // 51: fencetx.admin.v1.BootstrapResponse
-	(*GetBootstrapReportResponse)(nil),  // 52: fencetx.admin.v1.GetBootstrapReportResponse
-	(*ApplyBootstrapPlanResponse)(nil),  // 53: fencetx.admin.v1.ApplyBootstrapPlanResponse
-	(*GetOverviewResponse)(nil),         // 54: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 55: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 56: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 57: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 58: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 59: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 60: fencetx.admin.v1.InjectResourceFaultResponse
-	(*RecoverResponse)(nil),             // 61: fencetx.admin.v1.RecoverResponse
-	(*RunRecoveryStepResponse)(nil),     // 62: fencetx.admin.v1.RunRecoveryStepResponse
+	(*Creator)(nil),                     // 25: fencetx.admin.v1.Creator
+	(*GroupPlacement)(nil),              // 26: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 27: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 28: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 29: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 30: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 31: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 32: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 33: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 34: google.protobuf.Duration
+	(*Histogram)(nil),                   // 35: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 36: fencetx.admin.v1.HotRecord
+	(*DirectoryStatus)(nil),             // 37: fencetx.admin.v1.DirectoryStatus
+	(*timestamppb.Timestamp)(nil),       // 38: google.protobuf.Timestamp
+	(*LossEvidence)(nil),                // 39: fencetx.admin.v1.LossEvidence
+	(*BootstrapRequest)(nil),            // 40: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 41: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 42: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 43: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 44: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 45: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 46: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 47: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 48: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 49: fencetx.admin.v1.InjectResourceFaultRequest
+	(*RecoverRequest)(nil),              // 50: fencetx.admin.v1.RecoverRequest
+	(*RunRecoveryStepRequest)(nil),      // 51: fencetx.admin.v1.RunRecoveryStepRequest
+	(*BootstrapResponse)(nil),           // 52: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 53: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 54: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 55: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 56: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 57: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 58: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 59: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 60: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 61: fencetx.admin.v1.InjectResourceFaultResponse
+	(*RecoverResponse)(nil),             // 62: fencetx.admin.v1.RecoverResponse
+	(*RunRecoveryStepResponse)(nil),     // 63: fencetx.admin.v1.RunRecoveryStepResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	32, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	33, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	33, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	33, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	34, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	34, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	33, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	34, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
 	13, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
 	13, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
 	14, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	25, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	33, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	26, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	34, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
 	13, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
 	14, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
 	15, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	34, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	35, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	35, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	36, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
-	10, // 23: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	36, // 24: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
-	33, // 25: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	37, // 26: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	37, // 27: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	38, // 28: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	38, // 29: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	33, // 30: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	33, // 31: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	33, // 32: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	33, // 33: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	33, // 34: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	33, // 35: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	33, // 36: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	16, // 37: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	18, // 38: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	20, // 39: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	24, // 40: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	25, // 41: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	24, // 42: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 43: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 44: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 45: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 46: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 47: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	39, // 48: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
-	40, // 49: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
-	41, // 50: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
-	42, // 51: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	43, // 52: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	44, // 53: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	45, // 54: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	46, // 55: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	47, // 56: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	16, // 57: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	18, // 58: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	20, // 59: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	48, // 60: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	22, // 61: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	49, // 62: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
-	50, // 63: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
-	26, // 64: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	28, // 65: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	30, // 66: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 67: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 68: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 69: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	51, // 70: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
-	52, // 71: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
-	53, // 72: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
-	54, // 73: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	55, // 74: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	56, // 75: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	57, // 76: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	58, // 77: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	59, // 78: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	17, // 79: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	19, // 80: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	21, // 81: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	60, // 82: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	23, // 83: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	61, // 84: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
-	62, // 85: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
-	27, // 86: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	29, // 87: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	31, // 88: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	67, // [67:89] is the sub-list for method output_type
-	45, // [45:67] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	25, // 23: fencetx.admin.v1.NodeStatus.creator:type_name -> fencetx.admin.v1.Creator
+	10, // 24: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
+	37, // 25: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
+	34, // 26: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	38, // 27: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	38, // 28: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	39, // 29: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	39, // 30: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	34, // 31: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	34, // 32: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	34, // 33: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	34, // 34: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	34, // 35: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	34, // 36: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	34, // 37: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	16, // 38: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 39: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 40: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	25, // 41: fencetx.admin.v1.TopologyChange.creators:type_name -> fencetx.admin.v1.Creator
+	24, // 42: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	26, // 43: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	24, // 44: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 45: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 46: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 47: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 48: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 49: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	40, // 50: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	41, // 51: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	42, // 52: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	43, // 53: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	44, // 54: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	45, // 55: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	46, // 56: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	47, // 57: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	48, // 58: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	16, // 59: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 60: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 61: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	49, // 62: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	22, // 63: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	50, // 64: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
+	51, // 65: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
+	27, // 66: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	29, // 67: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	31, // 68: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 69: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 70: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 71: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	52, // 72: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	53, // 73: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	54, // 74: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	55, // 75: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	56, // 76: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	57, // 77: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	58, // 78: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	59, // 79: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	60, // 80: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	17, // 81: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	19, // 82: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	21, // 83: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	61, // 84: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	23, // 85: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	62, // 86: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
+	63, // 87: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
+	28, // 88: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	30, // 89: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	32, // 90: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	69, // [69:91] is the sub-list for method output_type
+	47, // [47:69] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3217,7 +3295,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,12 +8,14 @@ import (
 	"os"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/bench/driver"
 )
 
 // wipeTwoNodes empties the disks of two members of a group, once every third member has all that they committed.
-// That exceeds the promise but loses nothing, so no group may report a loss.
+// That stops the group until a forced recovery, which must then lose nothing.
 func (s *sequence) wipeTwoNodes(ctx context.Context) error {
 	bed := s.Testbed
 	groups, err := s.waitForPlacement(ctx)
@@ -35,7 +37,15 @@ func (s *sequence) wipeTwoNodes(ctx context.Context) error {
 		return err
 	}
 	err = errors.Join(os.RemoveAll(bed.GetProcess(first).DataDirectory), os.RemoveAll(bed.GetProcess(second).DataDirectory))
-	return errors.Join(err, bed.RestartNodes([]int{first, second}), waitReady(ctx, bed))
+	if err := errors.Join(err, bed.RestartNodes([]int{first, second})); err != nil {
+		return err
+	}
+	survivor := admin.NewClient(bed.Nodes[bed.FindNode(names[2])].URL)
+	err = repeatUntilSuccess(ctx, func(ctx context.Context) error {
+		_, err := survivor.Recover(ctx, &adminv1.RecoverRequest{AcceptLoss: true})
+		return err
+	})
+	return errors.Join(err, waitReady(ctx, bed))
 }
 
 // writeBackup requires an intact backup under the load and the other sequence's faults.

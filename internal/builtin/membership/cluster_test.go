@@ -109,7 +109,8 @@ func (c *fakeCluster) FetchState(id ident.NodeID) *NodeState {
 	if !c.ProbeNode(id).IsAnswering {
 		c.t.Errorf("the controller waits for the timeout of node %d", id)
 	}
-	state := &NodeState{Version: c.layout.GetVersion(), Replicas: map[ident.GroupID]ReplicaState{}}
+	state := &NodeState{Version: c.layout.GetVersion(), Creator: newCreator(c.layout.GetNode(id)),
+		Replicas: map[ident.GroupID]ReplicaState{}}
 	for _, group := range c.layout.ListHostedGroups(id) {
 		replica := ReplicaState{Role: consensus.RoleFollower, Epoch: group.Descriptor.Epoch}
 		if r := c.newReconciler(group.ID); r.Leader == id {
@@ -198,4 +199,13 @@ func newMoveGoal(node string) Goal {
 
 func newRemovalGoal(node string) Goal {
 	return Goal{Change: topology.Change{Kind: topology.ChangeRemoveNode, Node: node}}
+}
+
+func newSiteGoal() Goal {
+	return Goal{Change: topology.Change{Kind: topology.ChangeAddSite, Site: "d", Node: "d1", ShardCount: 1, CoordinatorCount: 1,
+		ReplicaSites: [...]string{"b", "c"}}}
+}
+
+func newCreator(node *topology.Node) topology.Creator {
+	return topology.Creator{Node: node.Name, Token: 100 + topology.Nonce(node.ID), Incarnation: 200 + topology.Nonce(node.ID)}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -17,19 +16,17 @@ import (
 type NodeState struct {
 	// Version is that of the node's topology.
 	Version int
-	// IsUnconfirmed reports that the node could not tell a new site from one that its disk has lost.
-	IsUnconfirmed bool
-	Replicas      map[ident.GroupID]ReplicaState
+	// Creator identifies the node's data directory and process.
+	Creator  topology.Creator
+	Replicas map[ident.GroupID]ReplicaState
 }
 
 // ReplicaState describes one replica. A leader has the WaitReason and NeedsHandover of its last Step.
 type ReplicaState struct {
-	Role        consensus.Role
-	Epoch, Term uint64
-	// HasBeenCurrent is that of progress.Status.
-	HasBeenCurrent bool
-	WaitReason     string
-	NeedsHandover  bool
+	Role          consensus.Role
+	Epoch         uint64
+	WaitReason    string
+	NeedsHandover bool
 }
 
 // Cluster is a Controller's access to the nodes. Its methods may block for a bounded time.
@@ -74,15 +71,9 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 	if self := c.Topology.GetNode(c.Self); self != nil && self.IsRemoved {
 		return c.confirmOwnRemoval(self, goal.Change)
 	}
+	goal.Change = goal.Change.GetGoal()
 	c.states = map[ident.NodeID]*NodeState{}
 	work, err := planner{self: c.Self, layout: c.Topology, probe: c.Cluster.ProbeNode}.planGoal(goal)
-	if changes := c.replaceUnstartedVoters(work.moves); err == nil && len(changes) > 0 {
-		next, err := c.applyChanges(changes)
-		if err != nil {
-			return c.confirmError(goal, err)
-		}
-		return c.commitTopology(next), nil
-	}
 	if err == nil && len(work.moves)+len(work.awaited) > 0 {
 		return c.advanceMoves(work, goal.SkipsHandover), nil
 	}
@@ -96,7 +87,10 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 	if goal.Change.Kind == topology.ChangeMoveReplica {
 		return c.confirmDescriptor(c.Topology.FindGroup(goal.Change.Group)), nil
 	}
-	if reason := cmp.Or(c.checkNewFollowers(next), c.checkRemovedNodes(next)); reason != "" {
+	if len(next.Groups) > len(c.Topology.Groups) {
+		return c.addSite(goal, next)
+	}
+	if reason := c.checkRemovedNodes(next); reason != "" {
 		return Progress{WaitReason: reason}, nil
 	}
 	return c.commitTopology(next), nil
@@ -190,22 +184,6 @@ func (c Controller) advanceMoves(work plan, skipsHandover bool) (progress Progre
 		progress.WaitReason = describeWait(group, c.fetchLeader(group))
 	}
 	return progress
-}
-
-// checkNewFollowers requires the nodes that next gives replicas of new groups, because a group starts only with all its members.
-func (c Controller) checkNewFollowers(next *topology.Topology) (waitReason string) {
-	for _, group := range next.Groups[len(c.Topology.Groups):] {
-		for _, node := range group.Replicas[1:] {
-			if state := c.fetchState(node); state == nil {
-				waitReason = describeSilence(c.Topology, node)
-			} else if version := c.Topology.GetVersion(); state.Version != version {
-				waitReason = fmt.Sprintf("node %s has topology version %d, expected %d", next.GetNode(node).Name, state.Version, version)
-			} else if state.IsUnconfirmed {
-				waitReason = fmt.Sprintf("node %s has not confirmed its topology with the leader of %s", next.GetNode(node).Name, next.GetGroup(topologyrecord.Shard).Name)
-			}
-		}
-	}
-	return waitReason
 }
 
 // checkRemovedNodes asks a node that next removes, because it may be in a descriptor that the controller lacks.

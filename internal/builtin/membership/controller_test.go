@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -89,25 +90,66 @@ func TestMoveToAnotherSiteAndItsUndoing(t *testing.T) {
 func TestNewSiteWaitsForItsFollowers(t *testing.T) {
 	c := newFakeCluster(t, "a", "b", "c")
 	c.silences["c1"] = shortSilence
-	c.requireWait(Goal{Change: topology.Change{Kind: topology.ChangeAddSite, Site: "d", Node: "d1", ShardCount: 1, CoordinatorCount: 1,
-		ReplicaSites: [...]string{"b", "c"}}}, "node c1 does not answer")
+	c.requireWait(newSiteGoal(), "node c1 does not answer")
 }
 
-// unconfirmedCluster has nodes that have not confirmed their topology.
-type unconfirmedCluster struct{ *fakeCluster }
-
-func (c unconfirmedCluster) FetchState(id ident.NodeID) *NodeState {
-	state := c.fakeCluster.FetchState(id)
-	state.IsUnconfirmed = true
-	return state
+func TestNewSiteStartsOnRunningNodesAndMovesHome(t *testing.T) {
+	for silentNode, expected := range map[string][]string{"": {"b1", "c1", "a2"}, "a2": {"b1", "c1", "a3"}} {
+		c := newFakeCluster(t, "a", "b", "c")
+		c.silences[silentNode], c.silences["d1"] = shortSilence, longSilence
+		goal := newSiteGoal()
+		goal.Change.Creators[0].Node = "ignored"
+		change := c.takeStep(goal).Change
+		for index, name := range expected {
+			if creator := newCreator(c.layout.FindNode(name)); change.Creators[index] != creator {
+				t.Fatalf("creator %d is %+v, expected %+v", index, change.Creators[index], creator)
+			}
+		}
+		if !c.takeStep(goal).IsDone {
+			t.Fatal("the repeated goal is not done")
+		}
+		c.requireSteps("d/shard-1", "node d1 does not answer")
+		clear(c.silences)
+		c.reachGoal(Goal{})
+		c.requireVoters("d/shard-1", "d1", "b1", "c1")
+	}
 }
 
-func TestNewSiteWaitsForConfirmedTopology(t *testing.T) {
+func TestNewSiteReplacesOneOfThree(t *testing.T) {
 	c := newFakeCluster(t, "a", "b", "c")
-	progress, err := Controller{Topology: c.layout, Cluster: unconfirmedCluster{c}}.Advance(Goal{Change: topology.Change{
-		Kind: topology.ChangeAddSite, Site: "d", Node: "d1", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"b", "c"}}})
-	if err != nil || !strings.Contains(progress.WaitReason, "has not confirmed its topology") {
-		t.Errorf("progress = %+v, %v; expected a wait for the followers' confirmation", progress, err)
+	c.silences = map[string]time.Duration{"a1": shortSilence, "a2": shortSilence, "a3": time.Millisecond}
+	c.requireWait(newSiteGoal(), "no node on a third site has answered yet")
+	c.silences["a3"] = shortSilence
+	c.takeStep(newSiteGoal())
+	c.requireSteps("d/shard-1", "b1 c1 +d1", "d1 b1 c1", "")
+}
+
+// No topology change replaces a voter, because the group may have started with it.
+func TestRemovalOfUnstartedSiteChangesNoInitialVoter(t *testing.T) {
+	c := newFakeCluster(t, "a", "b", "c")
+	c.silences["d1"] = longSilence
+	c.reachGoal(newSiteGoal())
+	version := c.layout.GetVersion()
+	c.reachGoal(newRemovalGoal("d1"))
+	if changes := c.layout.Changes[version:]; len(changes) != 1 || changes[0].Kind != topology.ChangeRemoveNode {
+		t.Errorf("the removal has committed %v, expected only the removal of the node", changes)
+	}
+}
+
+// leaderlessCluster has replicas that have no leader, and that execute no move.
+type leaderlessCluster struct{ *fakeCluster }
+
+func (leaderlessCluster) FetchState(ident.NodeID) *NodeState { return &NodeState{Version: 2} }
+
+func (leaderlessCluster) RequestPlacement(consensus.PlacementRequest) {}
+
+// A follower may have committed with a1 before it lost its disk.
+func TestRemovalWaitsForGroupWithoutLeader(t *testing.T) {
+	c := newFakeCluster(t, "a", "b", "c")
+	c.silences["a1"] = shortSilence
+	progress, err := Controller{Topology: c.layout, Cluster: leaderlessCluster{c}}.Advance(newRemovalGoal("a1"))
+	if err != nil || !strings.Contains(progress.WaitReason, "no leader answers") {
+		t.Errorf("progress = %+v, %v; expected a wait for a leader", progress, err)
 	}
 }
 
@@ -153,52 +195,5 @@ func TestRemovalKeepsTheSubstitutesOfASilentSite(t *testing.T) {
 	c.silences = map[string]time.Duration{"a1": longSilence, "a2": longSilence, "a3": longSilence}
 	for _, name := range []string{"a1", "a2", "a3"} {
 		c.reachGoal(newRemovalGoal(name))
-	}
-}
-
-// unstartedCluster has replicas that never joined Raft.
-type unstartedCluster struct {
-	*fakeCluster
-	replica ReplicaState
-}
-
-func (c unstartedCluster) FetchState(id ident.NodeID) *NodeState {
-	state := c.fakeCluster.FetchState(id)
-	for group := range state.Replicas {
-		state.Replicas[group] = c.replica
-	}
-	return state
-}
-
-// restartedCluster has replicas in term 0. Those of restartedNode have not run since their groups' creation.
-type restartedCluster struct {
-	*fakeCluster
-	restartedNode string
-}
-
-func (c restartedCluster) FetchState(id ident.NodeID) *NodeState {
-	return unstartedCluster{c.fakeCluster, ReplicaState{HasBeenCurrent: c.layout.GetNode(id).Name != c.restartedNode}}.FetchState(id)
-}
-
-// The restarted follower may have committed with a1 before it lost its disk.
-func TestOneFollowerDoesNotProveGroupUnstarted(t *testing.T) {
-	for _, restartedNode := range []string{"b1", "c1"} {
-		c := newFakeCluster(t, "a", "b", "c")
-		c.silences["a1"] = shortSilence
-		progress, err := Controller{Topology: c.layout, Cluster: restartedCluster{c, restartedNode}}.Advance(newRemovalGoal("a1"))
-		if err != nil || progress.Change.Kind == topology.ChangeRecordVoters {
-			t.Errorf("after a restart of %s: progress = %+v, %v; expected no replacement", restartedNode, progress, err)
-		}
-	}
-}
-
-func TestInitialVoterReplacedWithoutProof(t *testing.T) {
-	for replica, expected := range map[ReplicaState]bool{{HasBeenCurrent: true}: true, {}: false, {HasBeenCurrent: true, Term: 1}: false} {
-		c := newFakeCluster(t, "a", "b", "c")
-		c.silences["a1"] = shortSilence
-		progress, err := Controller{Topology: c.layout, Cluster: unstartedCluster{c, replica}}.Advance(newRemovalGoal("a1"))
-		if isReplaced := progress.Change.Kind == topology.ChangeRecordVoters; err != nil || isReplaced != expected {
-			t.Errorf("with the replicas %+v: progress = %+v, %v; expected a replacement: %t", replica, progress, err, expected)
-		}
 	}
 }

@@ -46,6 +46,7 @@ type planner struct {
 func (p planner) planGoal(goal Goal) (plan, error) {
 	layout, change := p.layout, goal.Change
 	node := layout.FindNode(change.Node)
+	isGoal := func(committed topology.Change) bool { return committed.GetGoal() == change }
 	switch {
 	case change == topology.Change{}:
 		return p.planRebalance(), nil
@@ -61,7 +62,7 @@ func (p planner) planGoal(goal Goal) (plan, error) {
 	case node == nil:
 	case change.Kind == topology.ChangeRemoveNode && !node.IsRemoved:
 		return p.planRemoval([]ident.NodeID{node.ID})
-	case change.Kind == topology.ChangeRemoveNode, !node.IsRemoved && slices.Contains(layout.Changes, change):
+	case change.Kind == topology.ChangeRemoveNode, !node.IsRemoved && slices.ContainsFunc(layout.Changes, isGoal):
 		return plan{}, nil
 	}
 	return plan{changes: []topology.Change{change}}, nil

@@ -90,10 +90,12 @@ func (p *Plan) ApplyTo(node ident.NodeID, lifecycle *generation.Lifecycle) error
 // GetNodeGroups returns the consensus.Config.Plan of node.
 func (p *Plan) GetNodeGroups(node ident.NodeID) map[ident.GroupID]consensus.PlannedGroup {
 	groups := map[ident.GroupID]consensus.PlannedGroup{}
-	for _, group := range slices.Concat(p.Inherited, p.Groups) {
+	for index, group := range slices.Concat(p.Inherited, p.Groups) {
 		planned := consensus.PlannedGroup{Descriptor: group.Descriptor, KeepsReplica: slices.Contains(group.Kept, node)}
 		if node == group.Descriptor.Voters[0] {
-			planned.SalvagedLog, planned.IsCreator = group.SalvagedLog, len(group.Kept) == 0
+			planned.SalvagedLog = group.SalvagedLog
+			// An earlier plan has named another token.
+			planned.IsCreator = index >= len(p.Inherited) && (len(group.Kept) == 0 || group.SalvagedLog != nil)
 		}
 		groups[group.ID] = planned
 	}

@@ -46,6 +46,8 @@ type Change struct {
 	ReplicaSites     [ReplicaCount - 1]string `toml:"replica-sites,omitzero" json:"replica_sites,omitzero"`
 	// Voters are node names.
 	Voters [ReplicaCount]string `toml:"voters,omitzero" json:"voters,omitzero"`
+	// Creators start the groups of a new site.
+	Creators Creators `toml:"creators,omitzero" json:"creators,omitzero"`
 }
 
 // AddsNode reports whether the change takes the next node ID.
@@ -74,6 +76,9 @@ func (c Change) String() string {
 // PutChanges encodes changes.
 func PutChanges(w *wire.Writer, changes []Change) {
 	wire.PutList(w, changes, func(w *wire.Writer, c Change) {
+		if c.HasCreators() {
+			c.Kind = kindWithCreators
+		}
 		for _, field := range []string{string(c.Kind), c.Node, c.Group, c.Site, c.PeerAddress, c.ClientAddress, c.ReplicaSites[0], c.ReplicaSites[1]} {
 			w.PutString(field)
 		}
@@ -83,6 +88,9 @@ func PutChanges(w *wire.Writer, changes []Change) {
 			for _, name := range c.Voters {
 				w.PutString(name)
 			}
+		}
+		if c.Kind == kindWithCreators {
+			putCreators(w, c.Creators)
 		}
 	})
 }
@@ -95,6 +103,9 @@ func GetChanges(r *wire.Reader) []Change {
 			ShardCount: r.GetUint32(), CoordinatorCount: r.GetUint32()}
 		if c.Kind == ChangeRecordVoters {
 			c.Voters = [...]string{r.GetString(), r.GetString(), r.GetString()}
+		}
+		if c.Kind == kindWithCreators {
+			c.Kind, c.Creators = ChangeAddSite, getCreators(r)
 		}
 		return c
 	})
@@ -181,6 +192,9 @@ func (t *Topology) MergeChanges(changes []Change) (*Topology, error) {
 
 // applyChange replaces, and never modifies, the slices inside a site or a group, which earlier versions share.
 func (t *Topology) applyChange(change Change) error {
+	if change.HasCreators() && change.Kind != ChangeAddSite {
+		return fmt.Errorf("topology change %d of kind %.64q has creators", t.GetVersion(), change.Kind)
+	}
 	switch change.Kind {
 	case ChangeAddNode:
 		return t.addNode(change)
@@ -249,7 +263,10 @@ func (t *Topology) addSite(change Change) error {
 	}
 	t.addSiteGroups(shardCount, coordinatorCount, replicaSites)
 	t.shardMap = t.shardMap.AddSite(t.describeSiteShards(home))
-	return nil
+	if !change.HasCreators() {
+		return nil
+	}
+	return t.startOnCreators(change.Creators, t.Groups[len(t.Groups)-shardCount-coordinatorCount:])
 }
 
 func (t *Topology) moveReplica(change Change) error {
@@ -279,19 +296,27 @@ func (t *Topology) recordVoters(change Change) error {
 	if group == nil {
 		return fmt.Errorf("group %.64q is unknown", change.Group)
 	}
-	var voters []ident.NodeID
-	for _, name := range change.Voters {
+	voters, err := t.findVoters(change.Voters[:])
+	if err != nil {
+		return fmt.Errorf("group %s: %w", group.Name, err)
+	}
+	group.SetInitial(voters, t.GetVersion())
+	return nil
+}
+
+// findVoters requires that names are those of members on distinct sites.
+func (t *Topology) findVoters(names []string) (voters []ident.NodeID, err error) {
+	for _, name := range names {
 		node, err := t.FindMember(name)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		voters = append(voters, node.ID)
 	}
 	if !t.HasDistinctSites(voters) {
-		return fmt.Errorf("voters %q of group %s are not on distinct sites", change.Voters, group.Name)
+		return nil, fmt.Errorf("voters %q are not on distinct sites", names)
 	}
-	group.SetInitial(voters, t.GetVersion())
-	return nil
+	return voters, nil
 }
 
 func (t *Topology) removeNode(change Change) error {

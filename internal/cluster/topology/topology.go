@@ -56,6 +56,8 @@ type Site struct {
 
 	// initialSite is the site of version 0 whose round trips this one has.
 	initialSite int
+	// creators is empty unless the change that added the site has Creators.
+	creators map[ident.NodeID]Creator
 }
 
 // Node is one process. Site is an index into Topology.Sites.

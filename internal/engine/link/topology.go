@@ -30,11 +30,6 @@ func (s *Set) IsDenylisted(peer ident.NodeID) bool {
 	return s.links[peer] != nil && s.links[peer].isDenylisted
 }
 
-// HasLaterTopology reports that the last frame of peer named a version whose changes the node has not received.
-func (s *Set) HasLaterTopology(peer ident.NodeID) bool {
-	return s.getLink(peer).topologyVersion > len(s.config.Changes)
-}
-
 // RepeatChanges sends a frame to each connected peer that has not confirmed the node's topology.
 func (s *Set) RepeatChanges() {
 	if !s.hasOutdatedPeer {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -36,7 +37,16 @@ type restart struct {
 	seenAt time.Duration
 }
 
-func (g *Guard) recordRestart(node ident.NodeID) {
+// isCreatorProcess reports that the given run of node is older than group, and so has lost nothing of it.
+func isCreatorProcess(layout *topology.Topology, group ident.GroupID, node ident.NodeID, incarnation link.Incarnation) bool {
+	return incarnation != 0 && layout.FindCreator(group, node).Incarnation == topology.Nonce(incarnation)
+}
+
+// recordRestart takes a run of node that the guard has not seen before.
+func (g *Guard) recordRestart(node ident.NodeID, incarnation link.Incarnation) {
+	if isCreatorProcess(g.tracker.config.Topology, g.group, node, incarnation) {
+		return
+	}
 	c := &g.continuity
 	c.restarts = slices.DeleteFunc(c.restarts, func(r restart) bool { return r.node == node })
 	if g.tracker.host.GetDescriptor(g.group).HasVoter(node) && c.isEstablished {
@@ -118,7 +128,7 @@ func (g *Guard) handleIncarnation(voter ident.NodeID, incarnation link.Incarnati
 	if int(voter) >= len(t.peers) || t.peers[voter].incarnation == incarnation {
 		return
 	}
-	g.recordRestart(voter)
+	g.recordRestart(voter, incarnation)
 	if g.state == stateServing && !g.isContinuous() {
 		// The restarted voters may have deposed this leader and forgotten it.
 		t.host.RaiseTerm(g.group, g.term+1)

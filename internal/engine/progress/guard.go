@@ -229,7 +229,7 @@ func (g *Guard) handleEvidence(witness ident.NodeID, nonce uint32, evidence Evid
 	}
 	g.unanswered = slices.DeleteFunc(g.unanswered, func(node ident.NodeID) bool { return node == witness })
 	isPresent := g.checkEvidence(witness, evidence)
-	if current := g.getPublishedMark(); isPresent && current != (Mark{}) && !g.withholdsConfirmation(evidence.Mark) {
+	if current := g.getPublishedMark(); isPresent && current != (Mark{}) {
 		g.tracker.sendReplacement(witness, g.group, evidence.Mark, current)
 	}
 	g.startServingIfAllowed()

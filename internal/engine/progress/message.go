@@ -149,7 +149,6 @@ func readMessage(r *wire.Reader, kind byte) (m message) {
 func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 	switch kind {
 	case messageMark:
-		t.recordTopologyLeader(from, m.group, m.current)
 		t.handleMark(from, m.group, m.current)
 	case messageIncarnation:
 		if g := t.findGuard(m.group); g != nil {
@@ -176,7 +175,6 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 			g.handleEvidence(from, m.nonce, m.evidence)
 		}
 	case messageReplacement:
-		t.completeTopologyCheck(from, m.group, m.evidence.Mark, m.current)
 		t.handleReplacement(m.group, m.evidence.Mark, m.current)
 	}
 }

@@ -20,11 +20,11 @@ const fixedWitnessCount = 5
 
 // Config configures a Tracker.
 type Config struct {
-	Self     ident.NodeID
-	Topology *topology.Topology
+	Self        ident.NodeID
+	Incarnation link.Incarnation
+	Topology    *topology.Topology
 	// MaxWitnessCount is the cluster size up to which a leader that needs evidence asks every node, even with a continuous voter.
 	MaxWitnessCount int
-	ElectionTimeout time.Duration
 	Clock           *clock.Clock
 	Random          *rand.Rand
 	Logger          *slog.Logger
@@ -46,9 +46,8 @@ type Tracker struct {
 	// peers is indexed by node.
 	peers     []peer
 	tickCount int
-	// createdGroups has the groups whose creation the node has seen, until their first replica starts.
+	// createdGroups has the groups that were created in this process, until their first replica starts.
 	createdGroups []ident.GroupID
-	topologyCheck topologyCheck
 	// returnedNodes has those of Config.LostNodes that are known to have joined the generation.
 	returnedNodes []ident.NodeID
 	evidenceTable
@@ -77,13 +76,9 @@ func (t *Tracker) Attach(host *consensus.Host, links *link.Set) error {
 
 // SetTopology replaces Config.Topology with a later version.
 func (t *Tracker) SetTopology(next *topology.Topology) {
-	// Before the confirmation, next may add a site whose commits the node's disk has lost. A deposed leader of an earlier
-	// release can give a false confirmation, so the node must also be current in one group.
-	if len(next.Groups) > len(t.config.Topology.Groups) && t.topologyCheck.isConfirmed && slices.ContainsFunc(t.guards, (*Guard).isContinuous) {
-		for _, group := range next.Groups[len(t.config.Topology.Groups):] {
-			if group.Initial.HasVoter(t.config.Self) {
-				t.createdGroups = append(t.createdGroups, group.ID)
-			}
+	for _, group := range next.Groups[len(t.config.Topology.Groups):] {
+		if isCreatorProcess(next, group.ID, t.config.Self, t.config.Incarnation) {
+			t.createdGroups = append(t.createdGroups, group.ID)
 		}
 	}
 	previousMembers := t.members
@@ -102,7 +97,8 @@ func (t *Tracker) AddGuard(group ident.GroupID, machine consensus.Machine) *Guar
 	g := &Guard{Machine: machine, tracker: t, group: group}
 	g.continuity.isSettling = t.host == nil
 	if index := slices.Index(t.createdGroups, group); index >= 0 {
-		g.continuity.isEstablished, t.createdGroups = true, slices.Delete(t.createdGroups, index, index+1)
+		t.createdGroups = slices.Delete(t.createdGroups, index, index+1)
+		g.continuity.isEstablished = true
 	}
 	t.guards = append(t.guards, g)
 	return g
@@ -157,7 +153,7 @@ func (t *Tracker) HandleConnect(node ident.NodeID) {
 	}
 	if p.incarnation != incarnation {
 		for _, g := range t.guards {
-			g.recordRestart(node)
+			g.recordRestart(node, incarnation)
 		}
 	}
 	p.incarnation = incarnation
@@ -181,7 +177,6 @@ func (t *Tracker) RunTimers() {
 			t.host.ConfirmDescriptor(g.group, t.config.Self)
 		}
 	}
-	t.advanceTopologyCheck()
 	t.storeDueEvidence()
 }
 
@@ -203,7 +198,6 @@ func (t *Tracker) updateOwnEvidence(g *Guard, current Mark) {
 	if isPresent {
 		t.setEvidence(g.group, current)
 		g.recordServingMark(current)
-		t.recordTopologyLeader(t.config.Self, g.group, current)
 		t.host.ConfirmDescriptor(g.group, t.config.Self)
 	}
 }
@@ -224,8 +218,6 @@ type Status struct {
 	IsRefusing bool
 	// NeedsEvidence reports that the replica, if it were elected, would wait for other nodes' evidence.
 	NeedsEvidence bool
-	// HasBeenCurrent reports that the running replica has seen its group's creation, or is known to have had its whole state.
-	HasBeenCurrent bool
 	// IsSettling reports that the other voters may still count the node's restart towards a quorum of restarts.
 	IsSettling bool
 	// AwaitedWitnesses has the silent nodes without whose evidence the leader does not serve.
@@ -241,7 +233,7 @@ func (t *Tracker) GetStatus(group ident.GroupID) Status {
 	isRefusing := g.history.hasLoss() || g.needsAcceptance() || g.state == stateWaiting || g.state == stateRefusing
 	g.advanceContinuity()
 	summary := t.SummarizeLog(group)
-	return Status{HasBeenCurrent: g.continuity.isEstablished, LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
+	return Status{LoggedAt: g.history.loggedAt, LastServedTerm: g.history.getLastMark().Term,
 		LoggedMark: summary.GetLastMark(), HasData: summary.HasData, Loss: g.history.loss, AcceptedLoss: g.history.acceptedLoss, IsRefusing: isRefusing,
 		NeedsEvidence: (g.needsEvidence || !g.continuity.isEstablished || g.state == stateWaiting) && g.state != stateServing, AwaitedWitnesses: g.listAwaitedWitnesses(),
 		IsSettling: g.continuity.isSettling}

@@ -37,7 +37,7 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
 		WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
 		LastTerm: cmp.Or(history.LoggedMark.Term, group.LastTerm), IsEmpty: group.IsCheckpointLost, IsDivergent: group.IsDivergent,
-		IsRefusing: history.IsRefusing, HasBeenCurrent: history.HasBeenCurrent, LogTime: convertUnixTime(history.LoggedAt),
+		IsRefusing: history.IsRefusing, HasBlankQuorum: group.HasBlankQuorum, LogTime: convertUnixTime(history.LoggedAt),
 		Loss: convertLoss(layout, history.Loss), AcceptedLoss: convertLoss(layout, history.AcceptedLoss),
 	}
 	if !group.IsCheckpointDamaged {

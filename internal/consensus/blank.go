@@ -1,0 +1,77 @@
+package consensus
+
+// A replica that starts without entries may replace one that had acknowledged some, unless the command that created
+// the group has named this data directory. Such a replica is blank until it has recovered. Each of its log records says
+// so, because a restart must not take a partial copy for the whole log. A quorum of blank voters stops its group.
+
+// blankState is part of a replica.
+type blankState struct{ isBlank bool }
+
+// loadBlankState requires that the log and the checkpoint are loaded.
+func (g *group) loadBlankState() {
+	g.isBlank = g.isBlank || !g.hasEntries()
+	g.advanceBlankState()
+}
+
+// advanceBlankState runs in each tick, because a node may hear of a new cluster before the bootstrap reaches it.
+func (g *group) advanceBlankState() {
+	if g.isBlank && g.host.isCreator(g.directoryEntry) {
+		g.isBlank = false
+	}
+}
+
+// endBlankState requires that the replica has every committed entry. The new record follows them in the log.
+func (g *group) endBlankState() {
+	if g.isBlank {
+		g.isBlank = false
+		g.writeRecord(nil)
+	}
+}
+
+// isCreator reports that the descriptor of e is the one with which a command has started the group in this directory.
+func (h *Host) isCreator(e *directoryEntry) bool {
+	if planned, isPlanned := h.config.Plan[e.id]; isPlanned {
+		return planned.IsCreator && e.descriptor.Epoch == planned.Descriptor.Epoch
+	}
+	return e.descriptor.Epoch == 0 && e.descriptor.HasVoter(h.config.Self) && h.config.GetCreation(e.id) != CreatedElsewhere
+}
+
+// isBlankStateDurable is false while a restart would find no record of a blank replica.
+func (g *group) isBlankStateDurable() bool {
+	return !g.isBlank || g.firstPosition <= g.host.wal.durablePosition
+}
+
+// mayLackEntries reports that the replica knows that it may have lost entries which it had acknowledged.
+func (g *group) mayLackEntries() bool { return g.isBlank || g.isLogDamaged() }
+
+// hasBlankQuorum reports that a committed entry may have been on lost disks alone.
+func (g *group) hasBlankQuorum() bool {
+	return g.isQuorum(g.isBlank, func(report positionReport) bool { return report.isBlank })
+}
+
+// isQuorum counts this replica if includesSelf, and each other voter whose last report matches.
+func (g *group) isQuorum(includesSelf bool, matches func(positionReport) bool) bool {
+	count := 0
+	if g.isVoter() && includesSelf {
+		count++
+	}
+	for _, m := range g.members {
+		if m.isVoter && matches(m.report) {
+			count++
+		}
+	}
+	return count > g.getRemoteQuorum()
+}
+
+// Creation relates the command that created a group to this node.
+type Creation int
+
+// The values of Creation.
+const (
+	// CreatedElsewhere means that the command has not named this data directory.
+	CreatedElsewhere Creation = iota
+	// CreatedInDirectory means that the command has named this data directory, or one of which it is a copy.
+	CreatedInDirectory
+	// CreatedInProcess means that the command has also named this run of the node, which is older than the group.
+	CreatedInProcess
+)
