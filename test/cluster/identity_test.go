@@ -74,6 +74,7 @@ func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	// The node of the other instance cannot be the second voter.
 	runCommand(t, 2, "recover", "--accept-loss", "--lost", c.formatNames(2), "--url", c.Nodes[0].URL)
 	checkNoError(t, errors.Join(c.Wipe(2), c.Restart(2)))
-	c.recoverWithout(0, 1)
+	c.waitForStatusText(2, "degraded")
+	runCommand(t, 0, "recover", "--accept-loss", "--lost", c.formatNames(1), "--url", c.Nodes[0].URL)
 	c.checkInventory(0, append(committed, c.bookSites(0, "later")...))
 }

@@ -8,14 +8,12 @@ import (
 	"os"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/bench/driver"
 )
 
 // wipeTwoNodes empties the disks of two members of a group, once every third member has all that they committed.
-// That stops the group until a forced recovery, which must then lose nothing.
+// The cluster cannot know that, so it needs a forced recovery, which must then lose no commit.
 func (s *sequence) wipeTwoNodes(ctx context.Context) error {
 	bed := s.Testbed
 	groups, err := s.waitForPlacement(ctx)
@@ -40,11 +38,7 @@ func (s *sequence) wipeTwoNodes(ctx context.Context) error {
 	if err := errors.Join(err, bed.RestartNodes([]int{first, second})); err != nil {
 		return err
 	}
-	survivor := admin.NewClient(bed.Nodes[bed.FindNode(names[2])].URL)
-	err = repeatUntilSuccess(ctx, func(ctx context.Context) error {
-		_, err := survivor.Recover(ctx, &adminv1.RecoverRequest{AcceptLoss: true})
-		return err
-	})
+	err = repeatUntilSuccess(ctx, func(ctx context.Context) error { return bed.RecoverCluster(ctx, first) })
 	return errors.Join(err, waitReady(ctx, bed))
 }
 

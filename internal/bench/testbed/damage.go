@@ -84,6 +84,15 @@ func (t *Testbed) WaitReady(ctx context.Context) error {
 	return nil
 }
 
+// RecoverCluster runs recover --accept-loss at one node, with no lost node. It fails if a group would start empty.
+func (t *Testbed) RecoverCluster(ctx context.Context, index int) error {
+	plan, err := t.Nodes[index].admin.Recover(ctx, &adminv1.RecoverRequest{AcceptLoss: true})
+	if err == nil && plan.Generation != "" && !plan.IsApplied {
+		return fmt.Errorf("recover has not applied its plan {%v}", plan)
+	}
+	return err
+}
+
 // InjectLinkFault replaces the faults of the links of one node.
 func (t *Testbed) InjectLinkFault(ctx context.Context, index int, request *adminv1.InjectLinkFaultRequest) error {
 	return t.Nodes[index].admin.InjectLinkFault(ctx, request)

@@ -39,6 +39,6 @@ func (v *groupView) checkChoice(layout *topology.Topology, preferred []ident.Nod
 		slices.Sort(nodes)
 		sides = append(sides, strings.Join(layout.GetNodeNames(nodes), ","))
 	}
-	return fmt.Errorf("%s has one history on %s; give --from the nodes of one side, whose commits you keep",
+	return fmt.Errorf("%s has one history on %s; give --from the nodes of the side to keep, for every disputed group",
 		layout.GetGroup(v.id).Name, strings.Join(sides, " and another on "))
 }
