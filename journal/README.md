@@ -109,6 +109,7 @@ the choice.
 - [Forty machines as they come](unchosen-machines.md)
 - [Archive lines that no receipt confirms](unconfirmed-archive-lines.md)
 - [Uneven workloads and operation sizes](uneven-workloads.md)
+- [Upgrading a cluster whose forced recovery is unfinished](upgrade-during-a-recovery.md)
 - [Tests of real nodes in virtual time](virtual-time-tests.md)
 - [Write-ahead log](write-ahead-log.md)
 

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
@@ -67,28 +69,28 @@ func (c *cluster) chooseSide(node string) {
 // checkBookings requires that exactly the bookings with keptPrefixes exist, each whole, and that another can commit.
 func (c *cluster) checkBookings(keptPrefixes ...string) {
 	c.t.Helper()
-	client, booking := freight.NewClient(c.client), freight.Booking{ID: "later"}
+	client, booking, query := freight.NewClient(c.client), freight.Booking{ID: "later"}, freight.Query{}
 	for _, site := range c.layout.GetSites() {
 		booking.Slots = append(booking.Slots, freight.SlotRequest{Site: site, Voyage: "V1", Count: 1})
+		query.Voyages = append(query.Voyages, freight.Record{Site: site, ID: "V1"})
 	}
 	result, err := client.Book(c.ctx, booking)
 	requireNoError(c.t, err)
 	checkEqual(c.t, "status of a new booking", result.Status, freight.StatusCommitted)
-	expected, actual := map[string]freight.Status{booking.ID: freight.StatusCommitted}, map[string]freight.Status{}
-	for _, prefix := range keptPrefixes {
+	for _, prefix := range []string{"common", "recovered", "omitted"} {
 		for index := range bookingsPerPrefix {
-			expected[fmt.Sprint(prefix, "-", index)] = freight.StatusCommitted
+			id := fmt.Sprint(prefix, "-", index)
+			result, err := client.GetBooking(c.ctx, id)
+			if !errors.Is(err, fencetx.ErrNotFound) {
+				requireNoError(c.t, err)
+			}
+			checkEqual(c.t, "commit of "+id, result.Status == freight.StatusCommitted, slices.Contains(keptPrefixes, prefix))
 		}
 	}
-	contents := c.readContents()
-	for _, stored := range contents.Bookings {
-		actual[stored.Booking.ID] = stored.Status
-	}
-	checkEqual(c.t, "bookings", actual, expected)
-	checkEqual(c.t, "number of voyages", len(contents.Inventory), len(booking.Slots))
-	for _, item := range contents.Inventory {
-		checkEqual(c.t, "slots at "+item.Site, item.Quantity, int64(initialSlotCount-len(expected)))
-	}
+	quote, err := client.Quote(c.ctx, query)
+	requireNoError(c.t, err)
+	expected := int64(initialSlotCount - 1 - bookingsPerPrefix*len(keptPrefixes))
+	checkEqual(c.t, "free slots", quote.Voyages, slices.Repeat([]int64{expected}, len(query.Voyages)))
 }
 
 // discardReplicas requires that the node with index reports and exports the bookings with prefix. Every node then
