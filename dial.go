@@ -40,8 +40,9 @@ type ClientConfig struct {
 	FailureTimeout time.Duration
 }
 
-// Dial connects to a cluster. ctx limits only this call. It tries each URL once, and fails with
-// CodeUnavailable if none answers, or with CodeUnauthenticated if a token or a certificate is refused.
+// Dial connects to a cluster. ctx limits only this call. It tries each URL, and fails with
+// CodeUnavailable if none answers, or with CodeUnauthenticated if a token or a certificate is refused. It waits
+// for a silent node until the deadline of ctx or, without one, for ClientConfig.FailureTimeout.
 // The Client stays with that cluster: after a rebuild or a restore, its requests fail with ErrClusterReplaced.
 func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
 	config.FailureTimeout = cmp.Or(config.FailureTimeout, defaultFailureTimeout)

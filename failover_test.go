@@ -30,6 +30,8 @@ const failureTimeout = 1500 * time.Millisecond
 type proxy struct {
 	url     string
 	isMuted atomic.Bool
+	// connectDelay precedes the first byte of each connection.
+	connectDelay atomic.Int64
 }
 
 func startProxy(t *testing.T, targetURL string) *proxy {
@@ -48,7 +50,7 @@ func startProxy(t *testing.T, targetURL string) *proxy {
 				_ = client.Close()
 				continue
 			}
-			go copyUnlessMuted(node, client, new(atomic.Bool))
+			time.AfterFunc(time.Duration(p.connectDelay.Load()), func() { copyUnlessMuted(node, client, new(atomic.Bool)) })
 			go copyUnlessMuted(client, node, &p.isMuted)
 		}
 	}()
@@ -274,4 +276,25 @@ func testCommitWaitsForAQuorumOfSlowDisks(t *testing.T) {
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Errorf("the commit took %s, expected at least %s", elapsed, delay)
 	}
+}
+
+func TestSlowConnectionOpensWithinDeadline(t *testing.T) {
+	virtualtest.Run(t, testSlowConnectionOpensWithinDeadline)
+}
+
+func testSlowConnectionOpensWithinDeadline(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := newKeys(t)
+	p := startProxy(t, cluster.GetURL(0))
+	p.connectDelay.Store(int64(3 * failureTimeout))
+	config := fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: failureTimeout}
+	_, err := fencetx.Dial(context.WithoutCancel(ctx), config)
+	checkError(t, err, fencetx.ErrUnavailable)
+	client := dialCluster(ctx, t, config)
+	// A lost response closes the connection, so that the write needs a second slow one.
+	p.isMuted.Store(true)
+	_, err = client.Begin(ctx, fencetx.WithMaxAttempts(1))
+	checkError(t, err, fencetx.ErrUnavailable)
+	p.isMuted.Store(false)
+	commitSession(ctx, t, beginWithWrite(ctx, t, client, key))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/archivefile"
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -111,6 +112,9 @@ func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (Re
 		return run.summary, txerror.New(CodeInvalidArgument, "rule %q has IsArchived=%t, and the directory is %q; exactly an archived rule needs one",
 			request.Rule, plan.IsArchived, request.Directory)
 	case plan.IsArchived:
+		if err := durablefile.CheckLocalPath(request.Directory); err != nil {
+			return run.summary, txerror.New(CodeInvalidArgument, "Directory: %v", err)
+		}
 		lock, err := archivefile.LockDirectory(request.Directory)
 		if err != nil {
 			return run.summary, err

@@ -12,3 +12,8 @@ import (
 func ContextWithTraceParent(ctx context.Context, traceParent string) context.Context {
 	return protocol.WithTraceParent(ctx, traceParent)
 }
+
+// ContextWithTraceState adds the value of a W3C tracestate header to a result of ContextWithTraceParent.
+func ContextWithTraceState(ctx context.Context, traceState string) context.Context {
+	return protocol.WithTraceState(ctx, traceState)
+}

@@ -105,7 +105,10 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 		// Args is the only hook between flag parsing and the check for required flags that does not
 		// replace a hook of the application.
 		command.Args = func(command *cobra.Command, arguments []string) error {
-			if err := applyEnvironment(command.Flags()); err != nil || validateArguments == nil {
+			if err := applyEnvironment(command.Flags()); err != nil {
+				return err
+			}
+			if err := checkPaths(command, arguments); err != nil || validateArguments == nil {
 				return err
 			}
 			return validateArguments(command, arguments)

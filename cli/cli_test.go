@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -90,5 +91,24 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		if exitCode, stdout, stderr := executeArguments(nil, strings.Fields(arguments)...); exitCode != ExitUsage || stdout != "" || !strings.Contains(stderr, expected) {
 			t.Errorf("%s: exit code %d, stdout %q, stderr %q; expected %d and %q on stderr", arguments, exitCode, stdout, stderr, ExitUsage, expected)
 		}
+	}
+}
+
+func TestURLIsNoPath(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const url = "s3://user:secret@bucket/name"
+	t.Setenv("FENCETX_DATA_DIR", url)
+	for _, arguments := range [][]string{
+		{"backup", url}, {"backup", "--incremental", url}, {"restore", url}, {"check-archive", url}, {"init", url},
+		{"init", "topology.toml", "--deployment-dir", url}, {"export-replicas", url}, {"node", "--config", url}, {"dev"},
+		{"free", "--older-than", "1h", "--directory", url, "rule"}, {"echo", "--token-file", url},
+	} {
+		exitCode, _, stderr := executeArguments(nil, arguments...)
+		if exitCode != ExitUsage || !strings.Contains(stderr, "s3://... is a URL") || strings.Contains(stderr, "secret") {
+			t.Errorf("%q: exit code %d, stderr %q; expected a refusal of the URL", arguments, exitCode, stderr)
+		}
+	}
+	if entries, err := os.ReadDir("."); err != nil || len(entries) > 0 {
+		t.Errorf("the directory has the entries %v, with error %v; expected none", entries, err)
 	}
 }

@@ -36,7 +36,7 @@ func newDevCommand(options Options) *cobra.Command {
 	flags.IntVar(&dev.cluster.SiteCount, "sites", 0, fmt.Sprintf("number of sites, at least 3 (default %d)", devcluster.DefaultSiteCount))
 	flags.IntVar(&dev.cluster.NodesPerSite, "nodes-per-site", 0, "number of nodes at each site (default 1)")
 	flags.StringVar(&dev.cluster.Elimination, "orphan-elimination", "", "hybrid, eager or lazy (default hybrid)")
-	flags.StringVar(&dev.cluster.DataDirectory, "data-dir", "fencetx-data", "directory of the configuration, data and logs")
+	flags.StringVar(&dev.cluster.DataDirectory, "data-dir", "fencetx-data", "`directory` of the configuration, data and logs")
 	flags.IntVar(&dev.cluster.BasePort, "base-port", defaultBasePort, "first of two ports for each node; 0 selects free ports")
 	flags.Func("rtt", "`range` of emulated round trips between the nearest and the farthest sites, such as 10ms-80ms (default none)", func(text string) error {
 		return dev.cluster.RoundTrips.UnmarshalText([]byte(text))

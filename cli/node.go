@@ -44,7 +44,7 @@ func newNodeCommand(application fencetx.Application, options Options) *cobra.Com
 			return runNode(command.Context(), configPath, application)
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "the node's TOML file")
+	command.Flags().StringVar(&configPath, "config", "", "the node's TOML `file`")
 	command.Flags().BoolVar(&isValidation, "validate", false, "check the node and cluster files and the certificates, and exit")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command

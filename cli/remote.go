@@ -12,6 +12,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -48,6 +49,12 @@ func (r *Remote) NewContext(command *cobra.Command) (context.Context, context.Ca
 
 // Dial returns a client of the cluster at URL. The caller closes it.
 func (r *Remote) Dial(ctx context.Context) (*fencetx.Client, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		// Without a deadline, fencetx.Dial would wait only for the failure timeout.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dispatch.MaxConnectTime)
+		defer cancel()
+	}
 	return fencetx.Dial(ctx, fencetx.ClientConfig{URLs: []string{r.URL}, TokenFile: r.credentials.TokenFile, CAFile: r.credentials.CAFile})
 }
 

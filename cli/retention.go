@@ -59,7 +59,7 @@ func newFreeCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	flags := AddRetentionFlags(command)
-	command.Flags().StringVar(&flags.request.Directory, "directory", "", "directory for the files of an archived rule")
+	command.Flags().StringVar(&flags.request.Directory, "directory", "", "`directory` for the files of an archived rule")
 	command.Flags().StringVar(&flags.request.Parameters, "parameters", "", "the rule's own input")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.RunRequest(command, func(ctx context.Context, client *fencetx.Client, request fencetx.RetentionRequest) (any, string, error) {

@@ -53,8 +53,8 @@ with a letter gets an apostrophe in front, so that a spreadsheet keeps it as tex
 		Args: cobra.NoArgs,
 	}
 	e := &exporter{command: command}
-	command.Flags().StringVar(&e.inventoryPath, "inventory", "", "file for the voyages, berths and accounts")
-	command.Flags().StringVar(&e.bookingsPath, "bookings", "", "file for the committed and cancelled bookings")
+	command.Flags().StringVar(&e.inventoryPath, "inventory", "", "`file` for the voyages, berths and accounts")
+	command.Flags().StringVar(&e.bookingsPath, "bookings", "", "`file` for the committed and cancelled bookings")
 	command.Flags().StringVar(&e.format, "format", "", "csv or jsonl, whatever the file names")
 	remote := cli.AddRemoteFlags(command, 0)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,6 +32,8 @@ type Client struct {
 	service adminv1.AdminServiceClient
 
 	directory adminv1.DirectoryServiceClient
+	// hasAnswered reports that an earlier request has succeeded.
+	hasAnswered atomic.Bool
 }
 
 // NewClient returns a client of the node whose client port is at url and needs no credentials. It does not connect yet.
@@ -105,6 +108,7 @@ func callMethod[Request, Response any](ctx context.Context, client *Client,
 	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
 	response, err := method(ctx, connect.NewRequest(request))
 	if err == nil {
+		client.hasAnswered.Store(true)
 		return response.Msg, nil
 	}
 	return nil, client.convertError(err)
@@ -127,6 +131,12 @@ func (c *Client) convertError(err error) error {
 		return txerror.New(txerror.PermissionDenied, "%s", message)
 	case connect.CodeCanceled:
 		return txerror.New(txerror.Canceled, "%s", message)
+	}
+	switch {
+	case connect.CodeOf(err) == connect.CodeDeadlineExceeded && (c.hasAnswered.Load() || connect.IsWireError(err)):
+		return txerror.NewTimeout(txerror.Unavailable, "the timeout ended before the operation had finished: %s", message)
+	case connect.IsWireError(err):
+		return txerror.New(txerror.Unavailable, "the node at %s reports: %s", c.url, message)
 	default:
 		return txerror.New(txerror.Unavailable, "no answer from a node at %s: %s", c.url, message)
 	}

@@ -167,7 +167,7 @@ func (s *stream) fetchDescription() {
 	s.fetchMutex.Lock()
 	defer s.fetchMutex.Unlock()
 	for s.isViewStale() {
-		second, err := openStream(s.endpoint)
+		second, err := openStream(s.ctx, s.endpoint)
 		if err == nil {
 			second.cancel(nil)
 			if s.endpoint.pool.updateView(second.cluster) == nil && !s.isViewStale() {

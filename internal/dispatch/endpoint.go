@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -16,13 +18,18 @@ import (
 const (
 	// reconnectInterval is the minimum time between connection attempts to one node.
 	reconnectInterval = 250 * time.Millisecond
+	// MaxConnectTime bounds an overdue connection attempt. Linux gives up a SYN after about as long.
+	MaxConnectTime = 2 * time.Minute
 	// A node that answers only with outage errors for outageThreshold is probably cut off from its
 	// peers. The pool prefers other nodes for suspensionPeriod.
 	outageThreshold  = 500 * time.Millisecond
 	suspensionPeriod = 5 * time.Second
 )
 
-var errJoining = errors.New("the node has a new data directory, and has not joined the cluster yet")
+var (
+	errJoining   = errors.New("the node has a new data directory, and has not joined the cluster yet")
+	errRedundant = errors.New("another connection has opened first")
+)
 
 // endpoint is one node's URL and connection state. Times are results of Pool.getElapsed.
 type endpoint struct {
@@ -36,6 +43,8 @@ type endpoint struct {
 	mutex sync.Mutex
 	// attemptDone is non-nil during a connection attempt, and is closed at its end.
 	attemptDone chan struct{}
+	// overdueStream is nil unless an attempt continues after Config.FailureTimeout.
+	overdueStream *stream
 	// lastErr is why the last connection or attempt ended. It is nil before the first.
 	lastErr     error
 	nextAttempt time.Duration
@@ -65,27 +74,73 @@ func (e *endpoint) startConnecting(now time.Duration) (attemptDone <-chan struct
 }
 
 func (e *endpoint) runConnection() {
-	s, err := openStream(e)
+	s := newStream(e)
+	overdue := make(chan struct{})
+	timer := time.AfterFunc(e.pool.config.FailureTimeout, func() {
+		defer close(overdue)
+		e.endOverdueAttempt(s)
+	})
+	err := s.openConnection()
+	isOverdue := !timer.Stop()
+	if isOverdue {
+		<-overdue
+	}
 	if err == nil {
 		if err = e.pool.updateView(s.cluster); err == nil && isJoining(s.cluster) {
 			err = errJoining
 		}
-		if err != nil {
-			s.cancel(err)
-		}
 	}
 	e.mutex.Lock()
-	if err == nil {
-		e.stream.Store(s)
-	} else {
-		e.lastErr, e.nextAttempt = fmt.Errorf("%s: %w", e.url, err), e.pool.getElapsed()+reconnectInterval
+	if err == nil && (s.ctx.Err() != nil || !e.stream.CompareAndSwap(nil, s)) {
+		err = cmp.Or(context.Cause(s.ctx), errRedundant)
 	}
-	close(e.attemptDone)
-	e.attemptDone = nil
+	if err != nil {
+		s.cancel(err)
+	}
+	if !isOverdue {
+		e.endAttempt(err)
+	} else if e.overdueStream == s {
+		e.overdueStream = nil
+		e.recordError(err)
+	}
 	e.mutex.Unlock()
 	if err == nil {
 		s.runUntilClosed()
 	}
+}
+
+// endOverdueAttempt lets requests fail over, and a new attempt start. One overdue attempt continues, because a slow
+// resolver or handshake would otherwise fail each of them.
+func (e *endpoint) endOverdueAttempt(s *stream) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	err := newSilenceError(e.pool.config.FailureTimeout)
+	e.endAttempt(err)
+	if e.overdueStream == nil {
+		e.overdueStream = s
+	} else {
+		s.cancel(err)
+	}
+}
+
+// endAttempt needs e.mutex.
+func (e *endpoint) endAttempt(err error) {
+	e.recordError(err)
+	close(e.attemptDone)
+	e.attemptDone = nil
+}
+
+// recordError needs e.mutex, and ignores nil.
+func (e *endpoint) recordError(err error) {
+	if err != nil {
+		e.lastErr, e.nextAttempt = fmt.Errorf("%s: %w", e.url, err), e.pool.getElapsed()+reconnectInterval
+	}
+}
+
+func (e *endpoint) hasOverdueAttempt() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.overdueStream != nil
 }
 
 // detachStream stops the selection of s for new requests.

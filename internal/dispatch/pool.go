@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,12 +52,32 @@ func Dial(ctx context.Context, config Config) (*Pool, error) {
 	}
 	p.view.Store(&clusterView{homeSite: config.HomeSite, endpoints: endpoints})
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
-	// A node that is still joining gives a description, but no stream.
-	if _, failure := p.selectStream(ctx, &protocol.Request{}, p.getElapsed()); failure != nil && p.GetTopology() == nil {
+	if failure := p.waitForDescription(ctx); failure != nil {
 		p.Close()
 		return nil, failure
 	}
 	return p, nil
+}
+
+// waitForDescription waits for overdue connection attempts only if the caller has chosen a deadline.
+func (p *Pool) waitForDescription(ctx context.Context) *txerror.Error {
+	_, hasDeadline := ctx.Deadline()
+	for {
+		_, failure := p.selectStream(ctx, &protocol.Request{}, p.getElapsed())
+		isConnecting := slices.ContainsFunc(p.view.Load().endpoints, (*endpoint).hasOverdueAttempt)
+		// A node that is still joining gives a description, but no stream.
+		if failure == nil || p.GetTopology() != nil {
+			return nil
+		}
+		if !hasDeadline || !isConnecting || failure.Code != txerror.Unavailable {
+			return failure
+		}
+		select {
+		case <-ctx.Done():
+			return txerror.NewTimeout(txerror.Unavailable, "the wait for a connection has ended: %s", failure.Message)
+		case <-time.After(reconnectInterval):
+		}
+	}
 }
 
 // Dispatch sends request to one node and returns the response.

@@ -69,33 +69,48 @@ type pendingRequest struct {
 	endOffset int64
 }
 
-// openStream connects to e and receives the cluster's description. The stream ends with its pool.
-func openStream(e *endpoint) (_ *stream, err error) {
+// newStream returns a stream that is not connected yet. It ends with its pool.
+func newStream(e *endpoint) *stream {
 	s := &stream{endpoint: e, cluster: &rpc.DescribeClusterResponse{}, queue: exchange.NewQueue(), pending: map[uint64]pendingRequest{}}
 	s.ctx, s.cancel = context.WithCancelCause(e.pool.ctx)
-	timeout := e.pool.config.FailureTimeout
-	defer time.AfterFunc(timeout, func() { s.cancel(fmt.Errorf("no response within %s", timeout)) }).Stop()
+	return s
+}
+
+// openStream returns an additional stream to e, unless ctx ends first.
+func openStream(ctx context.Context, e *endpoint) (*stream, error) {
+	s := newStream(e)
+	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	return s, s.openConnection()
+}
+
+// openConnection connects s and receives the cluster's description.
+func (s *stream) openConnection() (err error) {
+	defer time.AfterFunc(MaxConnectTime, func() { s.cancel(newSilenceError(MaxConnectTime)) }).Stop()
 	defer func() {
 		if err != nil {
 			s.cancel(err)
 			err = context.Cause(s.ctx)
 		}
 	}()
-	connection, err := upgradeConnection(s.ctx, e)
+	connection, err := upgradeConnection(s.ctx, s.endpoint)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Close reports only that the connection was already broken.
 	context.AfterFunc(s.ctx, func() { _ = connection.Close() })
 	s.framer = exchange.NewFramer(progressReader{connection, &s.hasReceived}, connection, maxResponseBytes)
 	control, payload, err := s.framer.ReadFrame()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if control&exchange.ControlDraining != 0 {
-		return nil, errDrained
+		return errDrained
 	}
-	return s, proto.Unmarshal(payload, s.cluster)
+	return proto.Unmarshal(payload, s.cluster)
+}
+
+func newSilenceError(timeout time.Duration) error {
+	return fmt.Errorf("no response within %s", timeout)
 }
 
 func upgradeConnection(ctx context.Context, e *endpoint) (io.ReadWriteCloser, error) {
@@ -264,5 +279,5 @@ func (s *stream) checkLiveness() {
 		probeCount++
 		s.queue.RequestBatch()
 	}
-	s.cancel(fmt.Errorf("no response within %s", timeout))
+	s.cancel(newSilenceError(timeout))
 }

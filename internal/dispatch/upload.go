@@ -48,7 +48,7 @@ func (s *stream) bypassBacklog(ctx context.Context, renewal protocol.Request, of
 	if !s.hasBacklog(offset) {
 		return
 	}
-	bypass, err := openStream(s.endpoint)
+	bypass, err := openStream(ctx, s.endpoint)
 	if err != nil {
 		return
 	}

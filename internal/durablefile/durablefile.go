@@ -1,7 +1,7 @@
 // Package durablefile replaces, creates and removes files so that the change survives a power failure.
 //
 // Invariant: a reader, also after a crash, finds the old content or the new. Once a function has
-// returned nil, it finds the new.
+// returned nil, it finds the new. On a file system that cannot sync a directory, a crash may restore the old.
 package durablefile
 
 import (
@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 const bufferBytes = 64 << 10
@@ -153,11 +154,16 @@ func Remove(path string) error {
 	return syncParent(path)
 }
 
-// syncParent makes the directory entry of path durable.
+// syncParent makes the directory entry of path durable, unless the file system has no such operation.
 func syncParent(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return errors.Join(syncFile(directory), directory.Close())
+	err = syncFile(directory)
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		// fsync(2) reports EINVAL for a file that does not support synchronization.
+		err = nil
+	}
+	return errors.Join(err, directory.Close())
 }

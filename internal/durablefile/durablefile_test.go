@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -99,5 +100,25 @@ func TestReplaceAllCheckedLocksEveryFileFirst(t *testing.T) {
 	}
 	if ReplaceAllChecked(t.Context(), []string{"a", "link/a"}, 0o600, write, func() error { return nil }) == nil {
 		t.Error("two paths of one file are accepted")
+	}
+}
+
+func TestOnlyUnsupportedDirectorySyncIsIgnored(t *testing.T) {
+	t.Cleanup(func() { syncFile = (*os.File).Sync })
+	for _, test := range []struct {
+		errno                  syscall.Errno
+		isDirectory, isIgnored bool
+	}{{syscall.EINVAL, true, true}, {syscall.ENOTSUP, true, true}, {syscall.EIO, true, false}, {syscall.EINVAL, false, false}} {
+		t.Chdir(t.TempDir())
+		syncFile = func(file *os.File) error {
+			if info, err := file.Stat(); err != nil || info.IsDir() != test.isDirectory {
+				return err
+			}
+			return &os.PathError{Op: "sync", Path: file.Name(), Err: test.errno}
+		}
+		err := errors.Join(CreateDirectory("a", 0o700), ReplaceContent("a/file", 0o600, []byte("new")))
+		if (err == nil) != test.isIgnored {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
 	}
 }

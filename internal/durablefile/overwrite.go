@@ -7,12 +7,25 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // maxPrefixBytes bounds the prefixes of CheckKind.
 const maxPrefixBytes = 512
+
+// urlPattern matches a scheme (RFC 3986, 3.1) and the start of an authority.
+var urlPattern = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.:-]*)://`)
+
+// CheckLocalPath refuses a URL, which the operating system would take for a relative path. The error omits all but the
+// scheme, because a URL may contain a password.
+func CheckLocalPath(path string) error {
+	if match := urlPattern.FindStringSubmatch(path); match != nil {
+		return fmt.Errorf("%s://... is a URL; expected a path in the local file system", match[1])
+	}
+	return nil
+}
 
 // CheckOutputPath returns an error unless path names a regular file, or no file in an existing directory.
 func CheckOutputPath(path string) error {

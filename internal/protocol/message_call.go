@@ -76,8 +76,8 @@ type Call struct {
 	// Ancestors has the node of each ancestor, by depth, except the last ones, which are at the sender.
 	Ancestors []ident.NodeID
 	Facts     []nesting.Fact
-	// TraceID may be nil, and is encoded only with CallSampled.
-	TraceID *TraceID
+	// Trace is the caller's span. It may be nil, and is encoded only with CallSampled.
+	Trace *TraceParent
 	// Procedure is encoded, and decoded into ProcedureBytes, which needs no allocation.
 	Procedure      string
 	ProcedureBytes []byte
@@ -130,7 +130,7 @@ func (m *Call) Encode(w *wire.Writer) {
 	wire.PutList(w, m.Ancestors, putNode)
 	wire.PutList(w, m.Facts, nesting.PutFact)
 	if m.Flags&CallSampled != 0 {
-		putTraceID(w, m.TraceID)
+		putTraceParent(w, m.Trace)
 	}
 	w.PutString(m.Procedure)
 	w.PutBytes(m.Arguments)
@@ -146,9 +146,9 @@ func (m *Call) Decode(r *wire.Reader) {
 	m.Release = m.Quiesce + clock.Timestamp(r.GetInt())
 	m.TimeoutAt = m.Release + clock.Timestamp(r.GetInt())
 	m.Ancestors, m.Facts = wire.GetList(r, getNode), wire.GetList(r, nesting.GetFact)
-	m.TraceID = nil
+	m.Trace = nil
 	if m.Flags&CallSampled != 0 {
-		m.TraceID = readTraceID(r)
+		m.Trace = readTraceParent(r)
 	}
 	m.Procedure, m.ProcedureBytes, m.Arguments = "", r.GetBytes(), r.GetBytes()
 	if m.Activity.Path == "" {

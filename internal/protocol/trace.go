@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"regexp"
+	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -16,6 +17,8 @@ type TraceParent struct {
 	TraceID   TraceID
 	SpanID    [8]byte
 	IsSampled bool
+	// State is the value of the W3C tracestate header, or empty.
+	State string
 }
 
 // traceParentPattern matches the W3C header. Versions above 00 may have further fields.
@@ -36,6 +39,24 @@ func WithTraceParent(ctx context.Context, header string) context.Context {
 		return ctx
 	}
 	return context.WithValue(ctx, traceParentKey{}, parent)
+}
+
+// maxTraceStateBytes is the length that the W3C specification requires a vendor to propagate.
+const maxTraceStateBytes = 512
+
+// WithTraceState adds the value of a tracestate header to the span of ctx, if there is one. It truncates a long value
+// to whole entries.
+func WithTraceState(ctx context.Context, header string) context.Context {
+	parent := GetTraceParent(ctx)
+	if parent == nil || header == "" {
+		return ctx
+	}
+	if len(header) > maxTraceStateBytes {
+		header = header[:max(strings.LastIndexByte(header[:maxTraceStateBytes+1], ','), 0)]
+	}
+	withState := *parent
+	withState.State = strings.Clone(header)
+	return context.WithValue(ctx, traceParentKey{}, &withState)
 }
 
 // GetTraceParent returns the span of WithTraceParent, or nil.
@@ -63,6 +84,9 @@ func readTraceID(r *wire.Reader) *TraceID {
 	return nil
 }
 
+// The flags of an encoded TraceParent.
+const traceSampled, traceHasState = 1, 2
+
 func putTraceParent(w *wire.Writer, parent *TraceParent) {
 	if parent == nil {
 		putTraceID(w, nil)
@@ -70,7 +94,16 @@ func putTraceParent(w *wire.Writer, parent *TraceParent) {
 	}
 	putTraceID(w, &parent.TraceID)
 	w.PutBytes(parent.SpanID[:])
-	w.PutBool(parent.IsSampled)
+	var flags byte
+	if parent.IsSampled {
+		flags |= traceSampled
+	}
+	if parent.State == "" {
+		w.PutByte(flags)
+		return
+	}
+	w.PutByte(flags | traceHasState)
+	w.PutString(parent.State)
 }
 
 func readTraceParent(r *wire.Reader) *TraceParent {
@@ -80,6 +113,10 @@ func readTraceParent(r *wire.Reader) *TraceParent {
 	}
 	parent := &TraceParent{TraceID: *id}
 	copy(parent.SpanID[:], r.GetBytes())
-	parent.IsSampled = r.GetBool()
+	flags := r.GetByte()
+	parent.IsSampled = flags&traceSampled != 0
+	if flags&traceHasState != 0 {
+		parent.State = r.GetString()
+	}
 	return parent
 }

@@ -77,12 +77,18 @@ func (s *Server) openClientPort() error {
 func (s *Server) limitConnections(listener net.Listener) *limit.Listener {
 	descriptorLimit := resource.GetDescriptorLimit()
 	maxCount := min(int(s.config.Tuning.MaxClientConnections), descriptorLimit.GetClientConnections(len(s.GetTopology().Nodes)))
-	var lastWarningTime time.Time
+	warningTimes := map[bool]time.Time{}
 	return &limit.Listener{
 		Listener: listener, Budget: s.budget, MaxConnections: maxCount,
-		OnRefusal: func() {
-			if time.Since(lastWarningTime) >= refusalWarningInterval {
-				lastWarningTime = time.Now()
+		OnRefusal: func(isAnonymousLimit bool) {
+			if time.Since(warningTimes[isAnonymousLimit]) < refusalWarningInterval {
+				return
+			}
+			warningTimes[isAnonymousLimit] = time.Now()
+			if isAnonymousLimit {
+				s.logger.Warn("closing the oldest anonymous connections, which have carried no authenticated request",
+					"max_anonymous_connections", s.budget.GetMaxAnonymousConnections(), "max_pending_bytes", s.config.Tuning.MaxPendingBytes)
+			} else {
 				s.logger.Warn("refusing client connections", "max_client_connections", maxCount, "descriptor_limit", descriptorLimit)
 			}
 		},

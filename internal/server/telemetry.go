@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,8 @@ func (s *Server) openTracer() (activity.Tracer, error) {
 	if s.config.Tracing.Endpoint == "" {
 		return nil, nil
 	}
-	tracer, err := telemetry.NewTracer(s.config, s.logger)
+	getInstance := func() uint64 { return s.GetInstance().GetNonce() }
+	tracer, err := telemetry.NewTracer(s.config, getInstance, s.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -41,14 +43,15 @@ func (s *Server) openTracer() (activity.Tracer, error) {
 	return tracer, nil
 }
 
-// propagateTraceParent adds a request's traceparent header to its context, on a node that exports traces.
+// propagateTraceParent adds a request's traceparent and tracestate headers to its context, on a node that exports traces.
 func (s *Server) propagateTraceParent(next http.Handler) http.Handler {
 	if s.config.Tracing.Endpoint == "" {
 		return next
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if header := request.Header.Get("Traceparent"); header != "" {
-			request = request.WithContext(protocol.WithTraceParent(request.Context(), header))
+			state := strings.Join(request.Header.Values("Tracestate"), ",")
+			request = request.WithContext(protocol.WithTraceState(protocol.WithTraceParent(request.Context(), header), state))
 		}
 		next.ServeHTTP(writer, request)
 	})

@@ -95,6 +95,7 @@ func TestLockWaitIsNamedInTheErrorTheLogAndTheTrace(t *testing.T) {
 	checkNoError(t, holder.Delete(newWaitContext(t), key))
 
 	ctx := fencetx.ContextWithTraceParent(newWaitContext(t), formatTraceParent(traceID))
+	ctx = fencetx.ContextWithTraceState(ctx, "vendor=1")
 	result := make(chan error, 1)
 	go func() {
 		result <- client.RunTransaction(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
@@ -118,7 +119,9 @@ func TestLockWaitIsNamedInTheErrorTheLogAndTheTrace(t *testing.T) {
 	checkNoError(t, holder.Abort(newWaitContext(t)))
 	checkNoError(t, <-result)
 	span := collector.waitForSpan(t, traceID, "fencetx.interactive", "fencetx.subtransaction", "fencetx.access")
-	checkContains(t, span.String(), "wait began", "example/crane", "held by transaction "+holderID, "wait ended")
+	checkContains(t, span.String(), "wait began", "example/crane", "held by transaction "+holderID, "wait ended", "vendor=1", "SPAN_KIND_SERVER")
+	span = collector.waitForSpan(t, traceID, "fencetx.interactive", "fencetx.subtransaction")
+	checkContains(t, span.String(), "vendor=1", "SPAN_KIND_INTERNAL")
 }
 
 func TestBookingContinuesItsTraceAndAConflictNamesTheHolder(t *testing.T) {
@@ -129,7 +132,8 @@ func TestBookingContinuesItsTraceAndAConflictNamesTheHolder(t *testing.T) {
 	waitUntil(t, waitTimeout, func() error {
 		request, err := http.NewRequest(http.MethodPost, c.Nodes[0].URL+"/fencetx.freight.v1.FreightService/Book", strings.NewReader(body))
 		checkNoError(t, err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Traceparent": {formatTraceParent(traceID)}}
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Traceparent": {formatTraceParent(traceID)},
+			"Tracestate": {"first=1", "second=2"}}
 		reply, err := httpClient.Do(request)
 		if err != nil {
 			return err
@@ -140,7 +144,7 @@ func TestBookingContinuesItsTraceAndAConflictNamesTheHolder(t *testing.T) {
 		}
 		return nil
 	})
-	collector.waitForSpan(t, traceID, "freight.book", "fencetx.access")
+	checkContains(t, collector.waitForSpan(t, traceID, "freight.book", "fencetx.access").TraceState, "first=1,second=2")
 
 	holderID := c.holdBerth(2)
 	rival := booking{id: "rival", voyage: "ample", sites: []string{"site-02"}, window: 480}

@@ -93,7 +93,7 @@ export class Channel {
       this.#checkActive(attempt);
       let isSent = false;
       try {
-        const transport = await endpoint.openConnection();
+        const transport = await endpoint.openConnection(attempt.timeoutMs);
         this.#checkActive(attempt);
         isSent = true;
         const headers = new Headers(attempt.headers);

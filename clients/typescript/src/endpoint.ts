@@ -11,7 +11,7 @@ import type { Credentials } from "./credentials.js";
 import { decodeDetail, FencetxError, timeoutReason } from "./errors.js";
 import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
 import { SessionManager } from "./session.js";
-import { watchSignal } from "./signal.js";
+import { waitForFirst, watchSignal } from "./signal.js";
 
 /** The client outwaits the node's timeout by this much, so that a timeout usually has a known outcome. */
 export const responseGraceMs = 250;
@@ -41,6 +41,9 @@ export class Endpoint {
   readonly #pingIntervalMs: number;
   readonly #pingTimeoutMs: number;
   #connection: SessionManager | undefined;
+  /** A first connect that continues after the failure timeout, which a slow resolver or handshake would always exceed. */
+  #overdueConnection: SessionManager | undefined;
+  readonly #openedConnections = new WeakSet<SessionManager>();
 
   constructor(url: string, credentials: Credentials, failureTimeoutMs: number) {
     this.url = url;
@@ -49,8 +52,8 @@ export class Endpoint {
     this.#pingTimeoutMs = failureTimeoutMs - this.#pingIntervalMs;
   }
 
-  /** openConnection connects, or pings a connection that has been idle. */
-  async openConnection(): Promise<SessionManager> {
+  /** openConnection connects, or pings a connection that has been idle. After a timeout, a connect continues up to timeoutMs. */
+  async openConnection(timeoutMs: number): Promise<SessionManager> {
     const connection = (this.#connection ??= this.#createConnection());
     const startTime = performance.now();
     let timer: NodeJS.Timeout | undefined;
@@ -59,6 +62,7 @@ export class Endpoint {
     const state = await Promise.race([connected, timeout]);
     clearTimeout(timer);
     if (state === "open" || state === "idle") {
+      this.#openedConnections.add(connection);
       return connection;
     }
     if (state === "timeout" && connection.progressTime > startTime) {
@@ -68,16 +72,37 @@ export class Endpoint {
     const cause = connection.error();
     const message = state === "timeout" ? `no answer in ${this.#pingTimeoutMs} ms` : ConnectError.from(cause ?? "the connection has closed").rawMessage;
     if (this.#connection === connection) {
-      this.closeConnection();
+      this.#connection = undefined;
+      if (state === "timeout" && !this.#openedConnections.has(connection) && this.#overdueConnection === undefined) {
+        void this.#continueConnect(connection, connected, timeoutMs - (performance.now() - startTime));
+      } else {
+        abortConnection(connection);
+      }
     }
     throw new FencetxError(isCertificateError(cause) ? "unauthenticated" : "unavailable", `connect to ${this.url}: ${message}`, { cause });
   }
 
   /** closeConnection fails the pending requests. */
   closeConnection(): void {
-    // With its default reason, abort can leave a pending connect of the manager in a busy loop.
-    this.#connection?.abort(new Error("the client closed the connection"));
-    this.#connection = undefined;
+    [this.#connection, this.#overdueConnection].forEach(abortConnection);
+    this.#connection = this.#overdueConnection = undefined;
+  }
+
+  /** #continueConnect adopts connection if it opens within timeoutMs, and before any later one. */
+  async #continueConnect(connection: SessionManager, connected: Promise<string>, timeoutMs: number): Promise<void> {
+    this.#overdueConnection = connection;
+    const isOpen = (await waitForFirst(Math.max(timeoutMs, 0), undefined, connected)) === "promise" && (await connected) !== "error";
+    if (this.#overdueConnection !== connection) {
+      return;
+    }
+    this.#overdueConnection = undefined;
+    if (isOpen && !(this.#connection && this.#openedConnections.has(this.#connection))) {
+      abortConnection(this.#connection);
+      this.#openedConnections.add(connection);
+      this.#connection = connection;
+    } else {
+      abortConnection(connection);
+    }
   }
 
   /** sendRequest sends input on connection, which openConnection returned. It repeats only a stream that the server has not processed. */
@@ -132,6 +157,11 @@ export class Endpoint {
     const pingOptions = { pingIntervalMs: this.#pingIntervalMs, pingTimeoutMs: this.#pingTimeoutMs };
     return new SessionManager(this.url, pingOptions, { ca: this.#credentials.ca, maxSessionMemory: maxSessionMegabytes, maxOutstandingPings });
   }
+}
+
+function abortConnection(connection: SessionManager | undefined): void {
+  // With its default reason, abort can leave a pending connect of the manager in a busy loop.
+  connection?.abort(new Error("the client closed the connection"));
 }
 
 /** formatTimeout returns at most eight digits and a unit. */

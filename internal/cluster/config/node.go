@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/resource"
@@ -156,6 +157,9 @@ func (n *Node) resolvePaths(configPath string) error {
 	} {
 		if *field.path == "" && field.isRequired {
 			return fmt.Errorf("%s is missing", field.key)
+		}
+		if err := durablefile.CheckLocalPath(*field.path); err != nil {
+			return fmt.Errorf("%s: %w", field.key, err)
 		}
 		if *field.path != "" && !filepath.IsAbs(*field.path) {
 			*field.path = filepath.Join(directory, *field.path)

@@ -228,7 +228,7 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	message.Ancestors, message.Facts = message.Ancestors[:0], c.getExtra().facts
 	message.Procedure, message.Arguments, message.Delay = c.procedure, c.payload, t.getCallDelay()
 	if t.isTraced() {
-		message.TraceID = t.runtime.tracer.GetTraceID(c.parent.getID())
+		message.Trace = t.runtime.tracer.GetSpan(c.parent.getID())
 	}
 	for depth := range t.top.path.GetDepth() {
 		message.Ancestors = append(message.Ancestors, t.getNodeAtDepth(depth))

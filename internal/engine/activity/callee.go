@@ -40,7 +40,7 @@ func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Ca
 	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt
 	t.top.tree, t.top.path, t.top.payload, t.procedureBytes = t, call.Activity.Path, call.Arguments, call.ProcedureBytes
 	if t.isTraced() {
-		remote := protocol.TraceParent{TraceID: *cmp.Or(call.TraceID, &protocol.TraceID{})}
+		remote := *cmp.Or(call.Trace, &protocol.TraceParent{})
 		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard, remote)
 	}
 }

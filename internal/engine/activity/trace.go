@@ -18,10 +18,10 @@ type Tracer interface {
 	// IsSampled is called once for each transaction, at the node of its root.
 	IsSampled(id ident.TransactionID) bool
 	// BeginSpan reports the start of an activity. shard is 0 in a root and its local children.
-	// remote has the client's span for a root, and the trace's ID for a call. It may be zero.
+	// remote has the client's span for a root, and the caller's for a call. It may be zero.
 	BeginSpan(id protocol.ActivityID, name string, shard ident.GroupID, remote protocol.TraceParent)
-	// GetTraceID returns nil unless the activity has an open span.
-	GetTraceID(id protocol.ActivityID) *protocol.TraceID
+	// GetSpan returns nil unless the activity has an open span.
+	GetSpan(id protocol.ActivityID) *protocol.TraceParent
 	// AddEvent reports an instant within an activity.
 	AddEvent(id protocol.ActivityID, name, description string)
 	// EndSpan reports the end of an activity, with its error or nil. It may be repeated.

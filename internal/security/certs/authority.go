@@ -19,6 +19,9 @@ const (
 	// backdatePeriod keeps a new certificate valid when the issuer's or a verifier's wall clock is wrong.
 	backdatePeriod = 30 * 24 * time.Hour
 	validityPeriod = 10 * 365 * 24 * time.Hour
+	// serverValidityPeriod keeps the client port's certificate within the 825 days that macOS and iOS accept, which
+	// count both NotBefore and NotAfter.
+	serverValidityPeriod = 824*24*time.Hour - backdatePeriod
 )
 
 // Authority is the certificate authority (CA) of one cluster. Nodes do not need its private key.
@@ -37,7 +40,7 @@ func NewAuthority(clusterID string) (*Authority, error) {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, nil)
+	}, nil, validityPeriod)
 	if err != nil {
 		return nil, fmt.Errorf("create CA for cluster %q: %w", clusterID, err)
 	}
@@ -69,7 +72,7 @@ func (a *Authority) issueCredentials(identity Identity, commonName string, usage
 		URIs:        []*url.URL{identity.formatURI()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: usages,
-	}, &a.keyPair)
+	}, &a.keyPair, validityPeriod)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate %q: %w", commonName, err)
 	}
@@ -77,7 +80,7 @@ func (a *Authority) issueCredentials(identity Identity, commonName string, usage
 }
 
 // generateKeyPair creates a P-256 key and its certificate, which is self-signed if issuer is nil.
-func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate) (tls.Certificate, error) {
+func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate, period time.Duration) (tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return tls.Certificate{}, err
@@ -86,7 +89,7 @@ func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate) (tls.C
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdatePeriod), now.Add(validityPeriod)
+	template.NotBefore, template.NotAfter = now.Add(-backdatePeriod), now.Add(period)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, err

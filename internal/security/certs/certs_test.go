@@ -158,3 +158,14 @@ func TestInvalidIdentitiesAreNotIssued(t *testing.T) {
 	_, err = createAuthority(t, testClusterID).IssueNode(0)
 	requireError(t, err, "invalid node ID 0")
 }
+
+func TestServerCertificateMeetsRulesOfMacOS(t *testing.T) {
+	t.Chdir(t.TempDir())
+	requireNoError(t, createAuthority(t, "cluster").WriteServerFiles([]string{"node.example"}, "server.pem", "key.pem"))
+	keyPair, err := loadKeyPair("server.pem", "key.pem")
+	requireNoError(t, err)
+	requireNoError(t, keyPair.Leaf.VerifyHostname("node.example"))
+	if period := keyPair.Leaf.NotAfter.Sub(keyPair.Leaf.NotBefore); period >= 825*24*time.Hour {
+		t.Errorf("the certificate is valid for %s, expected less than 825 days", period)
+	}
+}

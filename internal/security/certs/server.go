@@ -26,7 +26,7 @@ func (a *Authority) WriteServerFiles(hosts []string, certificateFile, keyFile st
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	keyPair, err := generateKeyPair(template, &a.keyPair)
+	keyPair, err := generateKeyPair(template, &a.keyPair, serverValidityPeriod)
 	if err != nil {
 		return fmt.Errorf("issue certificate for hosts %q: %w", hosts, err)
 	}

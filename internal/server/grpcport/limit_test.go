@@ -56,7 +56,7 @@ func startPort(t testing.TB, ioTimeout time.Duration, options ...func(*grpcport.
 	p := &port{url: "http://" + listener.Addr().String(), budget: limit.NewBudget(budgetBytes)}
 	config := grpcport.Config{
 		Listener: &limit.Listener{Listener: listener, Budget: p.budget, MaxConnections: 1,
-			OnRefusal: func() {}, OnEviction: func(net.Addr, int64) {}},
+			OnRefusal: func(bool) {}, OnEviction: func(net.Addr, int64) {}},
 		Logger: slog.Default(), Batches: &batching.Schedule{}, HandshakeTimeout: time.Hour, IOTimeout: ioTimeout,
 		MaxConcurrentStreams: maxStreamCount, MaxHeaderBytes: 64 << 10,
 	}

@@ -31,8 +31,9 @@ type Listener struct {
 	net.Listener
 	Budget         *Budget
 	MaxConnections int
-	// OnRefusal is called for each connection that the limit closes.
-	OnRefusal func()
+	// OnRefusal is called for each connection that a limit closes: MaxConnections or, with isAnonymousLimit,
+	// Budget.GetMaxAnonymousConnections.
+	OnRefusal func(isAnonymousLimit bool)
 	// OnEviction is called, on any goroutine, for each connection that is closed to free the memory that it occupies.
 	OnEviction func(client net.Addr, byteCount int64)
 }
@@ -45,16 +46,16 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		connection := &Connection{Conn: socket.NewStream(accepted), listener: l, handlerSignals: make(chan struct{}, 1)}
-		replaced, isAdded := l.Budget.addConnection(connection, l.MaxConnections)
+		replaced, previousCount, isAdded := l.Budget.addConnection(connection, l.MaxConnections)
 		if replaced != nil {
 			_ = replaced.Close() // It has carried no authenticated request.
-			l.OnRefusal()
+			l.OnRefusal(previousCount < l.MaxConnections)
 		}
 		if isAdded {
 			return connection, nil
 		}
 		_ = accepted.Close() // The connection has carried nothing.
-		l.OnRefusal()
+		l.OnRefusal(false)
 	}
 }
 
@@ -242,21 +243,27 @@ func (c *Connection) UpdateUnsentBytes(getSize func(current int64) int64) {
 	}
 }
 
+// GetMaxAnonymousConnections returns the limit on connections that have carried no authenticated request.
+func (b *Budget) GetMaxAnonymousConnections() int {
+	return int(max(b.maxBytes/anonymousConnectionBytes, minAnonymousConnections))
+}
+
 // addConnection may remove an anonymous connection, which the caller must close.
-func (b *Budget) addConnection(connection *Connection, maxCount int) (replaced *Connection, isAdded bool) {
+func (b *Budget) addConnection(connection *Connection, maxCount int) (replaced *Connection, previousCount int, isAdded bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	anonymousCount := int64(b.anonymousConnections.GetLength())
-	if anonymousCount > 0 && (len(b.connections) >= maxCount || anonymousCount >= max(b.maxBytes/anonymousConnectionBytes, minAnonymousConnections)) {
+	previousCount = len(b.connections)
+	anonymousCount := b.anonymousConnections.GetLength()
+	if anonymousCount > 0 && (previousCount >= maxCount || anonymousCount >= b.GetMaxAnonymousConnections()) {
 		replaced = b.anonymousConnections.PopFront()
 		delete(b.connections, replaced)
 	}
 	if len(b.connections) >= maxCount {
-		return replaced, false
+		return replaced, previousCount, false
 	}
 	b.connections[connection] = struct{}{}
 	b.anonymousConnections.PushBack(&connection.anonymousLink, connection)
-	return replaced, true
+	return replaced, previousCount, true
 }
 
 func (b *Budget) removeConnection(connection *Connection) {

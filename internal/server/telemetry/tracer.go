@@ -35,10 +35,12 @@ const (
 )
 
 // Tracer implements activity.Tracer and exports over OTLP/HTTP. The IDs of a span and of its parent are hashes of the
-// cluster's ID and the activity's, so a call carries only the trace's ID. That is the client's, or another such hash.
+// activity's ID, the cluster's, and its instance, because a rebuilt cluster repeats the first two. The trace's ID is the
+// client's, or another such hash.
 type Tracer struct {
-	clusterID string
-	cluster   *config.LiveCluster
+	clusterID   string
+	getInstance func() uint64
+	cluster     *config.LiveCluster
 	// threshold is the sample ratio times 2^32.
 	threshold uint64
 	provider  *sdktrace.TracerProvider
@@ -50,13 +52,14 @@ type Tracer struct {
 
 // NewTracer returns the tracer of a node whose Tracing.Endpoint is set. It does not connect yet. The
 // caller must call Close.
-func NewTracer(node *config.Node, logger *slog.Logger) (*Tracer, error) {
+func NewTracer(node *config.Node, getInstance func() uint64, logger *slog.Logger) (*Tracer, error) {
 	exporter, err := otlptracehttp.New(context.Background(), otlptracehttp.WithEndpointURL(node.Tracing.Endpoint))
 	if err != nil {
 		return nil, fmt.Errorf("create the trace exporter: %w", err)
 	}
 	layout := node.Cluster.GetTopology()
-	t := &Tracer{clusterID: node.Cluster.ID, cluster: node.Live, threshold: uint64(math.Ceil(*node.Tracing.SampleRatio * (1 << 32))), spans: map[protocol.ActivityID]trace.Span{}}
+	t := &Tracer{clusterID: node.Cluster.ID, getInstance: getInstance, cluster: node.Live,
+		threshold: uint64(math.Ceil(*node.Tracing.SampleRatio * (1 << 32))), spans: map[protocol.ActivityID]trace.Span{}}
 	t.provider = sdktrace.NewTracerProvider(
 		sdktrace.WithSampler(sdktrace.AlwaysSample()), sdktrace.WithIDGenerator(contextIDs{}),
 		sdktrace.WithBatcher(loggingExporter{exporter, logger}, sdktrace.WithMaxQueueSize(maxQueuedSpans), sdktrace.WithBatchTimeout(exportInterval)),
@@ -72,7 +75,7 @@ func (t *Tracer) IsSampled(id ident.TransactionID) bool {
 }
 
 func (t *Tracer) hashActivity(id protocol.ActivityID) [sha256.Size]byte {
-	return sha256.Sum256([]byte(t.clusterID + " " + id.String()))
+	return sha256.Sum256(fmt.Append(nil, t.clusterID, " ", t.getInstance(), " ", id.String()))
 }
 
 // BeginSpan implements activity.Tracer.
@@ -87,19 +90,25 @@ func (t *Tracer) BeginSpan(id protocol.ActivityID, name string, shard ident.Grou
 	if group := t.cluster.GetTopology().GetGroup(shard); group != nil {
 		attributes = append(attributes, attribute.String("fencetx.shard", group.Name))
 	}
-	_, t.spans[id] = t.tracer.Start(ctx, copyText(name, protocol.MaxKeyBytes), trace.WithAttributes(attributes...))
+	kind := trace.SpanKindInternal
+	if id.Path == "" || remote.TraceID != (protocol.TraceID{}) {
+		// A root serves a client, and a call serves its caller.
+		kind = trace.SpanKindServer
+	}
+	_, t.spans[id] = t.tracer.Start(ctx, copyText(name, protocol.MaxKeyBytes), trace.WithSpanKind(kind), trace.WithAttributes(attributes...))
 }
 
 // newSpanContext returns the context from which the SDK takes the IDs of a new span and of its parent.
 func (t *Tracer) newSpanContext(id protocol.ActivityID, remote protocol.TraceParent) context.Context {
 	parent := trace.SpanContextConfig{TraceID: trace.TraceID(remote.TraceID), SpanID: remote.SpanID, TraceFlags: trace.FlagsSampled}
+	parent.TraceState, _ = trace.ParseTraceState(remote.State) // The W3C specification discards an invalid value.
 	if id.Path != "" {
 		parentID := id
 		parentID.Path, _ = id.Path.GetParent()
 		parentHash := t.hashActivity(parentID)
 		parent.SpanID = trace.SpanID(parentHash[16:])
 		if span := t.spans[parentID]; span != nil {
-			parent.TraceID = span.SpanContext().TraceID()
+			parent.TraceID, parent.TraceState = span.SpanContext().TraceID(), span.SpanContext().TraceState()
 		}
 	}
 	if !parent.TraceID.IsValid() {
@@ -114,12 +123,14 @@ func (t *Tracer) newSpanContext(id protocol.ActivityID, remote protocol.TracePar
 	return ctx
 }
 
-// GetTraceID implements activity.Tracer.
-func (t *Tracer) GetTraceID(id protocol.ActivityID) *protocol.TraceID {
+// GetSpan implements activity.Tracer.
+func (t *Tracer) GetSpan(id protocol.ActivityID) *protocol.TraceParent {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if span := t.spans[id]; span != nil {
-		return new(protocol.TraceID(span.SpanContext().TraceID()))
+		ids := span.SpanContext()
+		return &protocol.TraceParent{TraceID: protocol.TraceID(ids.TraceID()), SpanID: ids.SpanID(), IsSampled: true,
+			State: ids.TraceState().String()}
 	}
 	return nil
 }
