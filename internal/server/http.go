@@ -59,18 +59,13 @@ func (s *Server) openClientPort() error {
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: tuning.ClientIOTimeout.Duration},
 		ReadHeaderTimeout: min(readHeaderTimeout, tuning.ClientIOTimeout.Duration),
 		ReadTimeout:       tuning.ClientIOTimeout.Duration,
-		ConnContext:       limit.WithConnection,
-		TLSConfig:         s.clientTLS.Clone(),
+		ConnContext:       addConnectionContext,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(errorLogWriter{s.logger}, "", 0),
 	}
 	s.httpServer.Protocols.SetHTTP1(true)
-	s.httpServer.Protocols.SetHTTP2(s.clientTLS != nil)
-	s.httpServer.Protocols.SetUnencryptedHTTP2(s.clientTLS == nil)
-	if s.clientTLS != nil {
-		return gateHTTP2(s.httpServer)
-	}
+	s.httpServer.Protocols.SetUnencryptedHTTP2(true)
 	return nil
 }
 
@@ -112,7 +107,7 @@ func (w errorLogWriter) Write(line []byte) (int, error) {
 
 func (s *Server) acceptClients() error {
 	if s.clientTLS != nil {
-		return s.httpServer.ServeTLS(s.clientListener, "", "")
+		return s.httpServer.Serve(newTLSListener(s.clientListener, s.clientTLS, s.httpServer.ReadHeaderTimeout))
 	}
 	return s.httpServer.Serve(s.clientListener)
 }
@@ -152,7 +147,11 @@ func (s *Server) Serve(handler http.Handler) error {
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewDirectoryServiceHandler(&directoryService{server: s},
 		connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
 	s.mountServiceDescriptions(mux, handler)
-	s.httpServer.Handler = s.checkHost(s.propagateTraceParent(s.authorizeRequests(mux, handler)))
+	handler = s.checkHost(s.propagateTraceParent(s.authorizeRequests(mux, handler)))
+	s.httpServer.Handler = handler
+	if s.clientTLS != nil {
+		s.httpServer.Handler = restoreTLSState(handler)
+	}
 	go func() {
 		if err := s.acceptClients(); !errors.Is(err, http.ErrServerClosed) {
 			s.logger.Error("the client port stopped accepting connections", "error", err)
@@ -160,7 +159,7 @@ func (s *Server) Serve(handler http.Handler) error {
 	}()
 	if s.grpcServer != nil {
 		go func() {
-			if err := s.grpcServer.Serve(s.httpServer.Handler); err != nil {
+			if err := s.grpcServer.Serve(handler); err != nil {
 				s.logger.Error("the gRPC port stopped accepting connections", "error", err)
 			}
 		}()
