@@ -42,19 +42,20 @@ type ClientConfig struct {
 
 // Dial connects to a cluster. ctx limits only this call. It tries each URL, and fails with
 // CodeUnavailable if none answers, or with CodeUnauthenticated if a token or a certificate is refused. It waits
-// for a silent node until the deadline of ctx or, without one, for ClientConfig.FailureTimeout.
+// for a silent node for ClientConfig.FailureTimeout or, if that is 0 and ctx has a deadline, until the deadline.
 // The Client stays with that cluster: after a rebuild or a restore, its requests fail with ErrClusterReplaced.
 func Dial(ctx context.Context, config ClientConfig) (*Client, error) {
-	config.FailureTimeout = cmp.Or(config.FailureTimeout, defaultFailureTimeout)
+	failureTimeout := cmp.Or(config.FailureTimeout, defaultFailureTimeout)
 	switch {
 	case len(config.URLs) == 0:
 		return nil, txerror.New(CodeInvalidArgument, "ClientConfig.URLs is empty")
-	case config.FailureTimeout < minFailureTimeout:
+	case failureTimeout < minFailureTimeout:
 		return nil, txerror.New(CodeInvalidArgument, "ClientConfig.FailureTimeout %s is below the minimum %s", config.FailureTimeout, minFailureTimeout)
 	case config.HomeSite != "" && config.DisableDiscovery:
 		return nil, txerror.New(CodeInvalidArgument, "ClientConfig.HomeSite %q needs discovery, but DisableDiscovery is set", config.HomeSite)
 	}
-	pool, err := dispatch.Dial(ctx, dispatch.Config{URLs: config.URLs, HomeSite: config.HomeSite, DisableDiscovery: config.DisableDiscovery, FailureTimeout: config.FailureTimeout,
+	pool, err := dispatch.Dial(ctx, dispatch.Config{URLs: config.URLs, HomeSite: config.HomeSite, DisableDiscovery: config.DisableDiscovery,
+		FailureTimeout: failureTimeout, HasDefaultTimeout: config.FailureTimeout == 0,
 		Credentials: auth.Credentials{Token: config.Token, TokenFile: config.TokenFile, CAFile: config.CAFile, TLS: config.TLS}})
 	if errors.Is(err, ErrInvalidArgument) && config.HomeSite != "" {
 		return nil, cmp.Or(confirmSitesAtNode(ctx, config), err)

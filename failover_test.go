@@ -286,8 +286,8 @@ func testSlowConnectionOpensWithinDeadline(t *testing.T) {
 	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	key, _, _ := newKeys(t)
 	p := startProxy(t, cluster.GetURL(0))
-	p.connectDelay.Store(int64(3 * failureTimeout))
-	config := fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: failureTimeout}
+	p.connectDelay.Store(int64(5 * time.Second))
+	config := fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true}
 	_, err := fencetx.Dial(context.WithoutCancel(ctx), config)
 	checkError(t, err, fencetx.ErrUnavailable)
 	client := dialCluster(ctx, t, config)

@@ -42,19 +42,24 @@ func (s *Session) preventCommit(ctx context.Context, failure, operationErr error
 	return operationErr
 }
 
-// refuseLateOperation returns nil unless s has committed. It then prevents the commit of the open ancestor that has
-// inherited the writes of s, because they may be only a part of what the caller meant to do.
+// refuseLateOperation returns nil unless s has sent its commit. It then prevents the commit of the open ancestor that
+// inherits the writes of s, because they may be only a part of what the caller meant to do.
 func (s *Session) refuseLateOperation(ctx context.Context) error {
-	if s.getState().phase != sessionCommitted {
-		return nil
+	operationErr := error(ErrAlreadyCommitted)
+	if state := s.getState(); state.phase != sessionCommitted {
+		// Without a parent, the coordinator orders the operation and a pending commit.
+		if !state.mayHaveCommitted() || s.parent == nil {
+			return nil
+		}
+		operationErr = nesting.ErrLateOperation
 	}
 	heir := s
-	for heir.parent != nil && heir.getState().phase == sessionCommitted {
+	for heir.parent != nil && heir.getState().mayHaveCommitted() {
 		heir = heir.parent
 	}
 	switch state := heir.getState(); {
 	case state.phase != sessionCommitted:
-		return heir.preventCommit(ctx, nesting.ErrLateOperation, ErrAlreadyCommitted)
+		return heir.preventCommit(ctx, nesting.ErrLateOperation, operationErr)
 	case state.timestamp != 0:
 		return ErrAlreadyCommitted
 	}

@@ -113,12 +113,12 @@ func (s *Session) openBarrier(ctx context.Context) error {
 func (s *Session) commitBarrier(ctx context.Context) error {
 	s.holder.openMutex.Lock()
 	defer s.holder.openMutex.Unlock()
-	barrier := s.holder.barrier.Load()
-	if barrier == nil || s.getState().phase != sessionOpen {
+	if s.getState().phase != sessionOpen {
 		return nil
 	}
 	// An operation may have started while Commit waited for the children.
-	if err := s.checkPendingOperations(); err != nil {
+	barrier := s.holder.barrier.Load()
+	if err := s.checkPendingOperations(); err != nil || barrier == nil {
 		return err
 	}
 	_, err := barrier.Commit(ctx)

@@ -124,3 +124,35 @@ func testUnsentFirstOperationBlocksOtherHolder(t *testing.T) {
 	_, err := owner.Commit(ctx)
 	checkError(t, err, fencetx.ErrInvalidArgument)
 }
+
+func TestOperationDuringCommitFailsParent(t *testing.T) {
+	virtualtest.Run(t, testOperationDuringCommitFailsParent)
+}
+
+func testOperationDuringCommitFailsParent(t *testing.T) {
+	ctx, cluster := startCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	first, second, _ := newKeys(t)
+	p := startProxy(t, cluster.GetURL(0))
+	config := fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: failureTimeout}
+	owner, err := dialCluster(ctx, t, config).Begin(ctx)
+	requireNoError(t, err)
+	child := beginChildSession(ctx, t, owner)
+	requireNoError(t, child.PutCounter(ctx, first, 1))
+	// The commit arrives, and the client repeats it after the loss of its response.
+	p.isMuted.Store(true)
+	committed := make(chan error, 1)
+	go func() {
+		_, err := child.Commit(ctx)
+		committed <- err
+	}()
+	time.Sleep(failureTimeout / 2)
+	if child.PutCounter(ctx, second, 1) == nil {
+		t.Error("a write after the commit request succeeded")
+	}
+	time.Sleep(failureTimeout)
+	p.isMuted.Store(false)
+	requireNoError(t, receiveValue(ctx, t, committed))
+	_, err = owner.Commit(ctx)
+	checkError(t, err, fencetx.ErrInvalidArgument)
+	checkCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{first: absent, second: absent})
+}

@@ -95,6 +95,7 @@ the choice.
 - [A handover that fails no call](shard-handover.md)
 - [Conflicts among siblings, and starving writers](sibling-conflicts.md)
 - [Simulator findings](simulator-findings.md)
+- [Slow connections, and the HTTP/2 gate without a hook](slow-connections-and-http2-gate.md)
 - [Slow machines, busy sites and cut links](slow-machines.md)
 - [The cost of snapshot reads and decoding](snapshot-read-cost.md)
 - [A minimum for the snapshot window](snapshot-window.md)

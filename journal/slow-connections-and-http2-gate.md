@@ -10,7 +10,7 @@
 | Double the timeout after each failure | Rejected. After an outage, a long attempt that began during it would delay the reconnection. |
 | Fail over as before, but let one overdue attempt for each node continue | Chosen. `load` and `export` take 3.3 s, and `backup`, which opens two connections, 6.1 s. |
 
-Go's `Dial` waits for such an attempt only if its context has a deadline, so a caller that has chosen no wait still fails quickly.
+Go's `Dial` waits for such an attempt only if its context has a deadline and `FailureTimeout` is unset. A first version also overrode a chosen `FailureTimeout`, which `TestDial` caught.
 
 ## The limit on anonymous streams
 

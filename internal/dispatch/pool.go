@@ -24,6 +24,8 @@ type Config struct {
 	DisableDiscovery bool
 	Credentials      auth.Credentials
 	FailureTimeout   time.Duration
+	// HasDefaultTimeout reports that the caller has not chosen FailureTimeout.
+	HasDefaultTimeout bool
 }
 
 // Pool sends each request to the most preferred node that works. It connects to other nodes only
@@ -59,7 +61,7 @@ func Dial(ctx context.Context, config Config) (*Pool, error) {
 	return p, nil
 }
 
-// waitForDescription waits for overdue connection attempts only if the caller has chosen a deadline.
+// waitForDescription waits for overdue connection attempts only if the caller has chosen a deadline, and no timeout.
 func (p *Pool) waitForDescription(ctx context.Context) *txerror.Error {
 	_, hasDeadline := ctx.Deadline()
 	for {
@@ -69,7 +71,7 @@ func (p *Pool) waitForDescription(ctx context.Context) *txerror.Error {
 		if failure == nil || p.GetTopology() != nil {
 			return nil
 		}
-		if !hasDeadline || !isConnecting || failure.Code != txerror.Unavailable {
+		if !hasDeadline || !p.config.HasDefaultTimeout || !isConnecting || failure.Code != txerror.Unavailable {
 			return failure
 		}
 		select {
