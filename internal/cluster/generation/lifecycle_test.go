@@ -112,3 +112,36 @@ func TestUnsavedStateIsNotPublished(t *testing.T) {
 		t.Errorf("error is %v and state is %+v, expected the store's error and no change", err, l.GetState())
 	}
 }
+
+func TestDiscardNeedsHigherCounter(t *testing.T) {
+	for _, test := range []struct {
+		state     State
+		isAllowed bool
+	}{
+		{newState(first, PhaseActive, ID{}), false},
+		{newState(first, PhaseFrozen, ID{}), false},
+		{newState(first, PhaseStopped, concurrent), false},
+		{newState(first, PhaseStopped, second), true},
+		{newState(first, PhaseFrozen, second), true},
+	} {
+		store, isErased := &memoryStore{state: test.state}, false
+		err := openLifecycle(t, store).Discard(func() error {
+			isErased = true
+			return nil
+		})
+		expected := test.state
+		if test.isAllowed {
+			expected = State{Token: drawnToken}
+		}
+		if (err == nil) != test.isAllowed || isErased != test.isAllowed || !reflect.DeepEqual(store.state, expected) {
+			t.Errorf("%+v: error is %v, isErased is %t and state is %+v, expected %+v", test.state, err, isErased, store.state, expected)
+		}
+	}
+}
+
+func TestFailedErasureKeepsState(t *testing.T) {
+	store, cause := &memoryStore{state: newState(first, PhaseStopped, second)}, errors.New("disk is read-only")
+	if err := openLifecycle(t, store).Discard(func() error { return cause }); !errors.Is(err, cause) || store.state.IsEmpty() {
+		t.Errorf("error is %v and state is %+v, expected the erasure's error and no change", err, store.state)
+	}
+}

@@ -32,6 +32,8 @@ func (c *Cluster) GetFrameCounts() FrameCounts { return c.frameCounts }
 type Link struct {
 	// Fault applies to the frames that are sent while it is set.
 	Fault LinkFault
+	// DropsFrame, unless nil, selects frames that the link loses.
+	DropsFrame func(frame []byte) bool
 
 	from, to    *Node
 	delay       time.Duration
@@ -176,7 +178,7 @@ func (l *Link) dialPeer() bool {
 func (l *Link) transmitFrame(used *connection, frame []byte) {
 	c := l.from.cluster
 	drawEvent := func(probability float64) bool { return probability > 0 && c.random.Float64() < probability }
-	if l.cutCount > 0 || drawEvent(l.Fault.LossProbability) {
+	if l.cutCount > 0 || drawEvent(l.Fault.LossProbability) || l.DropsFrame != nil && l.DropsFrame(frame) {
 		c.frameCounts.Lost++
 		return
 	}
