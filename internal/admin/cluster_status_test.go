@@ -16,6 +16,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 )
 
 // fakeNode answers with a fixed status, or as unavailable if that is nil.
@@ -31,14 +32,25 @@ func (n fakeNode) GetNodeStatus(context.Context, *connect.Request[adminv1.GetNod
 	return connect.NewResponse(&adminv1.GetNodeStatusResponse{Status: n.status}), nil
 }
 
+// startFakeNode returns the member n and number, which answers with status.
+func startFakeNode(t *testing.T, number int, status *adminv1.NodeStatus) config.Member {
+	_, handler := adminv1.NewAdminServiceHandler(fakeNode{status: status})
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return config.Member{
+		Name: fmt.Sprint("n", number), PeerAddress: fmt.Sprint("127.0.0.1:", number), ClientAddress: server.Listener.Addr().String(),
+	}
+}
+
 // gatherFromFakes gathers from sites s1 and up, with one node each, n1 and up. Site i has shard 2i-1 and coordinator 2i.
 func gatherFromFakes(t *testing.T, statuses ...*adminv1.NodeStatus) *adminv1.ClusterStatus {
-	cluster := &config.Cluster{ID: "test"}
+	return gatherAfterChanges(t, nil, statuses...)
+}
+
+func gatherAfterChanges(t *testing.T, changes []topology.Change, statuses ...*adminv1.NodeStatus) *adminv1.ClusterStatus {
+	cluster := &config.Cluster{ID: "test", Changes: changes}
 	for index, status := range statuses {
-		_, handler := adminv1.NewAdminServiceHandler(fakeNode{status: status})
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		member := config.Member{Name: fmt.Sprint("n", index+1), PeerAddress: fmt.Sprint("127.0.0.1:", index+1), ClientAddress: server.Listener.Addr().String()}
+		member := startFakeNode(t, index+1, status)
 		cluster.Sites = append(cluster.Sites, config.Site{Name: fmt.Sprint("s", index+1), Nodes: []config.Member{member}})
 	}
 	if err := cluster.Validate(); err != nil {

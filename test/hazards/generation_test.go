@@ -105,6 +105,9 @@ func TestRestartEndsStop(t *testing.T) {
 	s.partitionMinority(majorityNodes...)
 	s.restartNodes(majorityNodes...)
 	s.runFor(progressTimeout)
+	if !s.cluster.GetNode(nodeX).GetEngine().IsStandby() {
+		t.Fatal("X runs its replicas again after the restart")
+	}
 	response := s.waitForResponse(s.submitBody(nodeA, protocol.Request{Kind: protocol.RequestRun}, func(a *activity.Activity) error {
 		return putRecords(a, false, 1, []record{x})
 	}))
