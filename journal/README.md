@@ -60,6 +60,7 @@ the choice.
 - [Queued effects, assertions and poison](invariants.md)
 - [Late and unannounced work of a client](late-work-of-a-client.md)
 - [The Go library and its client](library-api.md)
+- [Instruments for slow machines, failures and large clusters](load-instruments.md)
 - [Lock slots](lock-slots.md)
 - [What degrades in a long run](long-runs.md)
 - [Loss beyond the promise](loss-beyond-the-promise.md)

@@ -58,9 +58,13 @@ func (s *stageSummary) computeMeans() {
 
 // nodeLoad covers the measured period, or its part since the node's last start.
 type nodeLoad struct {
-	Name            string                  `json:"name"`
-	Duration        float64                 `json:"duration_s"`
-	Cores           float64                 `json:"cores"`
+	Name     string  `json:"name"`
+	Duration float64 `json:"duration_s"`
+	Cores    float64 `json:"cores"`
+	// StealCores is the processor time a second that the host withheld from the node's whole machine.
+	StealCores float64 `json:"steal_cores"`
+	// PausedRatio is the share of the measured period for which --uneven-machines paused the node.
+	PausedRatio     float64                 `json:"paused_ratio"`
 	ProcessorCount  int32                   `json:"processors"`
 	CollectionCount uint64                  `json:"garbage_collections"`
 	PeerBytes       uint64                  `json:"peer_bytes"`
@@ -111,6 +115,7 @@ func newAttribution(nodes []testbed.Node, starts, ends []*adminv1.GetLoadRespons
 func (a *attribution) addLoad(node *nodeLoad, load *adminv1.GetLoadResponse, sign int) {
 	factor := measure.Divide(float64(sign), node.Duration)
 	node.Cores += factor * load.CpuSeconds
+	node.StealCores += factor * load.StealSeconds
 	for _, executor := range load.Executors {
 		sum := node.Executors[executor.Name]
 		sum.Utilization += factor * executor.BusySeconds
@@ -126,6 +131,17 @@ func (a *attribution) addLoad(node *nodeLoad, load *adminv1.GetLoadResponse, sig
 	}
 }
 
+// addStealLine summarizes nodeLoad.StealCores of all nodes.
+func (a *attribution) addStealLine(text *textBuilder) {
+	var cores []float64
+	for _, node := range a.Nodes {
+		cores = append(cores, node.StealCores)
+	}
+	if slices.Sort(cores); len(cores) > 0 {
+		text.addLine("steal time\tof a node's machine: median %.2f cores, highest %.2f", cores[len(cores)/2], cores[len(cores)-1])
+	}
+}
+
 func (a *attribution) addAttributionLines(text *textBuilder) {
 	text.addLine("\nmean ms by stage\tcommits\t%s\ttotal", strings.Join(stage.Names[:], "\t"))
 	for _, name := range slices.Sorted(maps.Keys(a.Stages)) {
@@ -138,15 +154,15 @@ func (a *attribution) addAttributionLines(text *textBuilder) {
 		return cmp.Or(bookings.Late.LastNodes[right.Name]-bookings.Late.LastNodes[left.Name], compareUtilization(left, right))
 	})
 	slices.SortStableFunc(nodes[min(len(nodes), maxListedNodes):], compareUtilization)
-	text.addLine("\nlatest and busiest nodes\tlast for bookings\tfor late ones\tcores\tcollections\texecutors busy (saturated)")
+	text.addLine("\nlatest and busiest nodes\tlast for bookings\tfor late ones\tcores\tsteal\tpaused\tcollections\texecutors busy (saturated)")
 	for _, node := range nodes[:min(len(nodes), 2*maxListedNodes)] {
 		var executors []string
 		for _, name := range slices.Sorted(maps.Keys(node.Executors)) {
 			load := node.Executors[name]
 			executors = append(executors, fmt.Sprintf("%s %.0f%% (%.0f%%)", name, 100*load.Utilization, 100*load.SaturatedRatio))
 		}
-		text.addLine("%s\t%s\t%s\t%.2f of %d\t%d\t%s", node.Name, bookings.All.formatShare(node.Name), bookings.Late.formatShare(node.Name),
-			node.Cores, node.ProcessorCount, node.CollectionCount, strings.Join(executors, ", "))
+		text.addLine("%s\t%s\t%s\t%.2f of %d\t%.2f\t%.0f%%\t%d\t%s", node.Name, bookings.All.formatShare(node.Name), bookings.Late.formatShare(node.Name),
+			node.Cores, node.ProcessorCount, node.StealCores, 100*node.PausedRatio, node.CollectionCount, strings.Join(executors, ", "))
 	}
 }
 

@@ -29,7 +29,7 @@ import (
 )
 
 // clusterFlags configure the command's own cluster.
-var clusterFlags = []string{"sites", "nodes-per-site", "rtt", "orphan-elimination", "deadline", "tuning", "data-dir", "keep-data"}
+var clusterFlags = []string{"sites", "nodes-per-site", "rtt", "orphan-elimination", "deadline", "tuning", "uneven-machines", "data-dir", "keep-data"}
 
 // RegisterProcedures adds the procedures that become running orphans, store past bookings or book as an application would.
 // They hold locks without limit or overwrite records, so they belong only on nodes that enable fault injection.
@@ -80,7 +80,7 @@ func NewCommand() *cobra.Command {
 	flags.DurationVar(&o.timeout, "timeout", 5*time.Second, "time limit of one operation, with its retries")
 	flags.IntVar(&o.maxInFlight, "max-in-flight", 200_000, "operations in flight beyond which arrivals count as failed")
 	flags.Float64Var(&o.scale, "scale", 1, "factor on a scenario's number of open bookings")
-	flags.StringVar(&o.fault, "fault", "", "kill, cut-off or cut-off-site (default kill; cut-off with --url); in slow-node: "+
+	flags.StringVar(&o.fault, "fault", "", "kill, pause, cut-off or cut-off-site (default kill; cut-off with --url); in slow-node: "+
 		strings.Join(scenarios["slow-node"].faults, ", ")+"; in congestion: "+strings.Join(scenarios["congestion"].faults, ", "))
 	flags.DurationVar(&o.faultDuration, "fault-duration", 0, "length of the fault in congestion (default a sixth of --duration, at most 10s)")
 	flags.Float64Var(&o.linkHeadroom, "link-headroom", 1.3, "each node's byte rate in congestion, as a multiple of what the load needs; 0 for no limit")
@@ -96,6 +96,7 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&o.cluster.Elimination, "orphan-elimination", "", "hybrid, eager or lazy (default hybrid)")
 	flags.DurationVar(&o.cluster.Deadline.Duration, "deadline", 0, "transaction deadline of the cluster (default 3s)")
 	flags.Func("tuning", "a `line` of the nodes' tuning table, such as \"frame-interval='5ms'\"; may be repeated", o.cluster.Tuning.ApplyText)
+	flags.Float64Var(&o.stealFactor, "uneven-machines", 0, "pause all nodes at random for 5 to 80 ms; a `factor` of 1 gives the steal time of busy cloud hosts")
 	flags.StringVar(&o.cluster.DataDirectory, "data-dir", "", "`directory` under which the cluster's data is created (default the temporary directory)")
 	flags.BoolVar(&o.isDataKept, "keep-data", false, "keep the cluster's data and logs")
 	flags.StringVar(&o.profileDirectory, "profile-dir", "", "`directory` for CPU profiles of the measured period, of the generator and of --profile-nodes")

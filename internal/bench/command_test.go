@@ -169,6 +169,7 @@ func TestScenariosObserveTheCleanup(t *testing.T) {
 		"--scenario coordinator-crash --scale 0.001 --fault cut-off --orphans running --sites 5 --deadline 2s --timeout 2s",
 		"--scenario clock-skew --scale 0.001 --orphans running",
 		"--scenario site-outage --duration 3s",
+		"--scenario site-outage --duration 3s --fault pause",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			result := runScenario(t, arguments)
@@ -203,6 +204,7 @@ func TestInvalidFlagsAreUsageErrors(t *testing.T) {
 		"--rate NaN":                         "--rate NaN",
 		"--duration 1ms":                     "--duration 1ms",
 		"--sites 2":                          "--sites 2",
+		"--uneven-machines 3":                "--uneven-machines 3",
 		"--scale 0":                          "--scale 0",
 		"--orphans many":                     `--orphans "many"`,
 		"--replay testdata/absent.jsonl":     "absent.jsonl",

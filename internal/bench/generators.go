@@ -9,7 +9,6 @@ import (
 	"log"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/bench/driver"
 	"github.com/galloway-freight/fencetx/internal/bench/fleet"
 	"github.com/galloway-freight/fencetx/internal/bench/ledger"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
@@ -75,7 +74,7 @@ func (r *run) sendPartition(ctx context.Context) error {
 	defer cancel(nil)
 	// The goroutine ends when runGenerator closes the connection.
 	go func() { cancel(r.generator.WatchPrimary(context.WithoutCancel(ctx), r.driver.DivertTraffic)) }()
-	r.driver.RunEvents(trafficContext, driver.Stream{Events: r.partition.SelectEvents(r.source.GetEvents()), MaxInFlight: r.maxInFlight, MaxLag: r.plan.maxLag})
+	r.driver.RunEvents(trafficContext, r.newScheduledStream(r.partition.SelectEvents(r.source.GetEvents())))
 	return context.Cause(trafficContext)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/archive"
 	"github.com/galloway-freight/fencetx/internal/bench/fleet"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
+	"github.com/galloway-freight/fencetx/internal/bench/steal"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -20,6 +21,7 @@ import (
 // The values of --fault and --orphans.
 const (
 	faultKill       = "kill"
+	faultPause      = "pause"
 	faultCutOff     = "cut-off"
 	faultCutOffSite = "cut-off-site"
 	orphansIdle     = "idle"
@@ -37,6 +39,7 @@ const (
 
 // options are the flags of the command. NewCommand describes each.
 type options struct {
+	stealFactor                        float64
 	linkHeadroom                       float64
 	faultDuration                      time.Duration
 	protocol, reportPath               string
@@ -101,7 +104,7 @@ func (o *options) listFaults() []string {
 	if faults := scenarios[o.scenario].faults; len(faults) > 0 {
 		return faults
 	}
-	return []string{faultKill, faultCutOff, faultCutOffSite}
+	return []string{faultKill, faultPause, faultCutOff, faultCutOffSite}
 }
 
 func (o *options) validateFlags() error {
@@ -150,6 +153,8 @@ func (o *options) validateFlags() error {
 		return fmt.Errorf("--fault-duration %v is outside %v to %v", o.faultDuration, measure.Resolution, maxCongestionFault)
 	case o.linkHeadroom != 0 && !(o.linkHeadroom >= minLinkHeadroom && o.linkHeadroom <= maxScale):
 		return fmt.Errorf("--link-headroom %v is neither 0 nor from %v to %d", o.linkHeadroom, minLinkHeadroom, maxScale)
+	case !(o.stealFactor >= 0 && o.stealFactor <= steal.MaxFactor):
+		return fmt.Errorf("--uneven-machines %v is outside 0 to %d", o.stealFactor, steal.MaxFactor)
 	case o.orphans != orphansIdle && o.orphans != orphansRunning:
 		return fmt.Errorf("--orphans %q is not %s or %s", o.orphans, orphansIdle, orphansRunning)
 	case len(o.profileNodes) > 0 && o.profileDirectory == "":

@@ -244,6 +244,7 @@ func (r *report) formatText() string {
 	if !r.Resources.IsComplete {
 		text.addLine("warning\ta node did not answer a status request, so the nodes' CPU and traffic figures are wrong")
 	}
+	r.addStealLine(&text)
 	text.addLine("bytes per booking\t%.0f between nodes, %.0f to disks", r.Resources.PeerBytes, r.Resources.DiskBytes)
 	text.addLine("largest node\t%d MiB", r.Resources.MaxNodeMemory>>20)
 	text.addLine("traffic\t%s", r.Traffic.formatText())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log"
 	"math/rand/v2"
 	"os"
@@ -70,6 +71,8 @@ type run struct {
 	driver    *driver.Driver
 	consumers *feedConsumers
 	report    report
+	// pausedTimes has, by node name, the pauses of --uneven-machines within the measured period.
+	pausedTimes map[string]time.Duration
 }
 
 // runBenchmark returns a report whenever the load has run to its end, also together with an error.
@@ -266,7 +269,7 @@ func (r *run) runLoad(ctx context.Context) error {
 		case r.plan.sendEvents != nil:
 			r.plan.sendEvents(taskContext)
 		default:
-			r.driver.RunEvents(taskContext, driver.Stream{Events: r.source.GetEvents(), MaxInFlight: r.maxInFlight, MaxLag: r.plan.maxLag})
+			r.driver.RunEvents(taskContext, r.newScheduledStream(r.source.GetEvents()))
 		}
 		elapsed = time.Since(r.driver.GetStart())
 		return err
@@ -274,6 +277,7 @@ func (r *run) runLoad(ctx context.Context) error {
 	tasks.Go(func() error { return r.showProgress(taskContext) })
 	tasks.Go(func() error { return r.measureResources(taskContext) })
 	tasks.Go(func() error { return r.saveProfiles(taskContext) })
+	tasks.Go(func() error { return r.pauseUnevenMachines(taskContext) })
 	if r.plan.runScript != nil {
 		tasks.Go(func() error { return r.plan.runScript(taskContext) })
 	}
@@ -285,10 +289,16 @@ func (r *run) runLoad(ctx context.Context) error {
 	r.mergeResults(results)
 	timelines := r.recorder.GetTimelines()
 	r.summarizeLoad(timelines, elapsed)
+	r.addPausedRatios()
 	if r.plan.evaluateResults != nil {
 		r.plan.evaluateResults(timelines)
 	}
 	return nil
+}
+
+// newScheduledStream sheds no event of a replay, whose file may be a single burst.
+func (r *run) newScheduledStream(events iter.Seq[workload.Event]) driver.Stream {
+	return driver.Stream{Events: events, MaxInFlight: r.maxInFlight, MaxLag: r.plan.maxLag, ShedsLoad: r.replay == nil}
 }
 
 // selectProcessorCount returns the generator's GOMAXPROCS during the load. Idle processors spin at every

@@ -54,6 +54,7 @@ var scenarios = addWorkloadScenarios(map[string]scenario{
 	"mass-expiry":       {adjustPlan: planMassExpiry},
 	scenarioFaults:      {adjustPlan: planFaults, needsFaults: true},
 	"node-rebuild":      {adjustPlan: planNodeRebuild},
+	"rolling-restart":   {adjustPlan: planRollingRestart},
 	"overload":          {adjustPlan: planOverload, isSaturating: true},
 	"idle":              {adjustPlan: planIdle, workload: workloadPlain},
 })
@@ -144,7 +145,7 @@ type outage struct {
 	start time.Duration
 }
 
-// runOutage kills or cuts off the nodes now, calls onStart, and watches the orphans go. It restores the
+// runOutage kills, pauses or cuts off the nodes now, calls onStart, and watches the orphans go. It restores the
 // nodes at end, or once the watch has ended if that is later.
 func (o *outage) runOutage(ctx context.Context, onStart func(), end func() time.Duration) (err error) {
 	terms, holdings, err := o.bed.GetCoordinatorTerms(ctx, o.faultSite)
@@ -169,6 +170,8 @@ func (o *outage) runOutage(ctx context.Context, onStart func(), end func() time.
 	o.start = faultTime.Sub(o.driver.GetStart())
 	onStart()
 	switch {
+	case o.fault == faultPause:
+		err = o.bed.SilenceNodes(ctx, o.nodes, end()-o.start)
 	case o.fault == faultKill && o.bed.IsLocal():
 		err = o.bed.KillNodes(o.nodes)
 	case o.fault == faultKill:
@@ -184,8 +187,11 @@ func (o *outage) runOutage(ctx context.Context, onStart func(), end func() time.
 }
 
 func (o *outage) restoreNodes(ctx context.Context) error {
-	if o.fault == faultKill {
+	switch o.fault {
+	case faultKill:
 		return o.bed.RestartNodes(o.nodes)
+	case faultPause:
+		return o.bed.ResumeNodes(o.nodes)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), restoreTimeout)
 	defer cancel()

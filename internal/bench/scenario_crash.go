@@ -78,7 +78,7 @@ func planCoordinatorCrash(r *run) error {
 	r.plan.evaluateResults = func(timelines measure.Timelines) {
 		c.evaluateCleanup(timelines)
 		// Only deadlines free the locks of a coordinator that is cut off, so only the cleanup bound applies.
-		if r.fault == faultKill {
+		if r.fault == faultKill || r.fault == faultPause {
 			details := r.report.Details
 			details.addTimeCriteria("90% of bookings for the orphans' windows timely", details.Recovery, requiredRecovery, goalCrashRecovery)
 			details.addTimeCriteria(enteringCriterion, details.Entering.Recovery, requiredRecovery, goalCrashRecovery)

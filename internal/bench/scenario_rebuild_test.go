@@ -11,3 +11,10 @@ func TestNodeRebuildKeepsStoredBookings(t *testing.T) {
 		t.Errorf("events = %+v, expected two restarts and their ends", events)
 	}
 }
+
+func TestRollingRestartRestartsEveryNode(t *testing.T) {
+	result := runScenario(t, "--scenario rolling-restart --duration 3s")
+	if events := result.Details.Events; len(events) != 2*result.NodeCount {
+		t.Errorf("events = %+v, expected a drain and its end for each of %d nodes", events, result.NodeCount)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/crash"
 	"github.com/galloway-freight/fencetx/internal/server/pause"
 )
@@ -33,6 +34,7 @@ func (a adminService) GetLoad(context.Context, *connect.Request[adminv1.GetLoadR
 		Pid:                int32(os.Getpid()),
 		UptimeSeconds:      time.Since(s.clock.origin).Seconds(),
 		CpuSeconds:         time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		StealSeconds:       resource.GetStealTime().Seconds(),
 		Processors:         int32(runtime.GOMAXPROCS(0)),
 		GarbageCollections: samples[0].Value.Uint64(),
 		PeerBytes:          s.transport.GetSentByteCount(),

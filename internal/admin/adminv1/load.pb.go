@@ -73,8 +73,10 @@ type GetLoadResponse struct {
 	// The bytes that the operating system has charged to the process as disk output.
 	DiskBytes uint64 `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The node's loop and each of its executors.
-	Executors     []*ExecutorLoad    `protobuf:"bytes,8,rep,name=executors,proto3" json:"executors,omitempty"`
-	Procedures    []*ProcedureStages `protobuf:"bytes,9,rep,name=procedures,proto3" json:"procedures,omitempty"`
+	Executors  []*ExecutorLoad    `protobuf:"bytes,8,rep,name=executors,proto3" json:"executors,omitempty"`
+	Procedures []*ProcedureStages `protobuf:"bytes,9,rep,name=procedures,proto3" json:"procedures,omitempty"`
+	// The processor time that a hypervisor has withheld from the whole machine since the process started. It needs Linux.
+	StealSeconds  float64 `protobuf:"fixed64,10,opt,name=steal_seconds,json=stealSeconds,proto3" json:"steal_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *GetLoadResponse) GetProcedures() []*ProcedureStages {
 		return x.Procedures
 	}
 	return nil
+}
+
+func (x *GetLoadResponse) GetStealSeconds() float64 {
+	if x != nil {
+		return x.StealSeconds
+	}
+	return 0
 }
 
 type ExecutorLoad struct {
@@ -533,7 +542,7 @@ var File_fencetx_admin_v1_load_proto protoreflect.FileDescriptor
 const file_fencetx_admin_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfencetx/admin/v1/load.proto\x12\x10fencetx.admin.v1\x1a\x1egoogle/protobuf/duration.proto\"\x10\n" +
-	"\x0eGetLoadRequest\"\xfb\x02\n" +
+	"\x0eGetLoadRequest\"\xa0\x03\n" +
 	"\x0fGetLoadResponse\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12%\n" +
 	"\x0euptime_seconds\x18\x02 \x01(\x01R\ruptimeSeconds\x12\x1f\n" +
@@ -550,7 +559,9 @@ const file_fencetx_admin_v1_load_proto_rawDesc = "" +
 	"\texecutors\x18\b \x03(\v2\x1e.fencetx.admin.v1.ExecutorLoadR\texecutors\x12A\n" +
 	"\n" +
 	"procedures\x18\t \x03(\v2!.fencetx.admin.v1.ProcedureStagesR\n" +
-	"procedures\"r\n" +
+	"procedures\x12#\n" +
+	"\rsteal_seconds\x18\n" +
+	" \x01(\x01R\fstealSeconds\"r\n" +
 	"\fExecutorLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fbusy_seconds\x18\x02 \x01(\x01R\vbusySeconds\x12+\n" +

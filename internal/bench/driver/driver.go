@@ -132,6 +132,8 @@ type Stream struct {
 	MaxInFlight int
 	// MaxLag, unless 0, is the delay after its scheduled time beyond which an event is not sent.
 	MaxLag time.Duration
+	// ShedsLoad drops the late events while the generator cannot keep the schedule. Type shedder has the rule.
+	ShedsLoad bool
 	// Timeout, unless 0, replaces Config.Timeout.
 	Timeout time.Duration
 	// IsProbe records the bookings as measure.Probe.
@@ -149,7 +151,7 @@ func (d *Driver) RunEvents(ctx context.Context, stream Stream) {
 	events := pacer{
 		start: d.start, timeout: cmp.Or(stream.Timeout, d.Timeout), maxWorkers: stream.MaxInFlight, maxLag: stream.MaxLag,
 		newWorker: func() func(context.Context, workload.Event) { return newWorker().executeEvent },
-		dropEvent: dropper.recordDrop,
+		dropEvent: dropper.recordDrop, shedsLoad: stream.ShedsLoad,
 	}
 	events.runEvents(ctx, stream.Events)
 }

@@ -37,6 +37,9 @@ type pacer struct {
 	// dropEvent receives the events that find all workers busy, or are more than a non-zero maxLag late.
 	dropEvent func(workload.Event)
 	maxLag    time.Duration
+	// shedsLoad also drops the events that shedder selects.
+	shedsLoad bool
+	shedder   shedder
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, so that the workers with warm caches and grown stacks run first.
@@ -76,7 +79,9 @@ func (p *pacer) runEvents(ctx context.Context, events iter.Seq[workload.Event]) 
 		if len(reserved) == 0 {
 			reserved = p.takeIdleWorkers(reserved)
 		}
-		if len(reserved) == 0 && int(p.workerCount.Load()) == p.maxWorkers || p.maxLag > 0 && now-event.At > p.maxLag {
+		lag := now - event.At
+		isShed := p.shedsLoad && !p.shedder.admitEvent(now, lag)
+		if isShed || len(reserved) == 0 && int(p.workerCount.Load()) == p.maxWorkers || p.maxLag > 0 && lag > p.maxLag {
 			startTasks(dueTasks)
 			dueTasks = dueTasks[:0]
 			p.dropEvent(event)

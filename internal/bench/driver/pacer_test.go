@@ -80,3 +80,46 @@ func TestPacerEndsTheWorkersOfABacklog(t *testing.T) {
 		})
 	})
 }
+
+// runSlowPacer sends an event every millisecond for 20 s. Reaching an event takes the result of getCost, and dropping it is free.
+func runSlowPacer(t *testing.T, getCost func(index int) time.Duration) (droppedCount int, finalLag time.Duration) {
+	const eventCount = 20_000
+	p := pacer{
+		start: time.Now(), timeout: 5 * time.Second, maxWorkers: eventCount, shedsLoad: true,
+		dropEvent: func(workload.Event) { droppedCount++ },
+		newWorker: func() func(context.Context, workload.Event) { return func(context.Context, workload.Event) {} },
+	}
+	p.runEvents(t.Context(), func(yield func(workload.Event) bool) {
+		for index := range eventCount {
+			earlierCount := droppedCount
+			yield(workload.Event{At: time.Duration(index) * time.Millisecond})
+			if droppedCount == earlierCount {
+				time.Sleep(getCost(index))
+			}
+		}
+	})
+	return droppedCount, time.Since(p.start) - eventCount*time.Millisecond
+}
+
+func TestOverloadedPacerBoundsItsLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		droppedCount, lag := runSlowPacer(t, func(int) time.Duration { return 2 * time.Millisecond })
+		if lag > 2*sheddingLag || droppedCount > 10_000 {
+			t.Errorf("at half the capacity the lag is %v and %d of 20000 events are dropped, expected at most half", lag, droppedCount)
+		}
+	})
+}
+
+func TestPacerDropsNothingAfterStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		droppedCount, _ := runSlowPacer(t, func(index int) time.Duration {
+			if index%5000 == 4000 {
+				return 2 * overloadTime
+			}
+			return 0
+		})
+		if droppedCount != 0 {
+			t.Errorf("%d events are dropped, expected none", droppedCount)
+		}
+	})
+}

@@ -12,7 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 )
 
-// FailureNotSent is the measure.Sample.Failure of an event beyond Stream.MaxInFlight or Stream.MaxLag.
+// FailureNotSent is the measure.Sample.Failure of an event that Stream.MaxInFlight, MaxLag or ShedsLoad drops.
 const FailureNotSent = "not_sent"
 
 // worker is the state of one goroutine of a Stream.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"syscall"
 )
 
 func (s *sequence) killNodes(ctx context.Context) error { return s.killAndRestart(ctx, s.drawNodes(2)) }
@@ -26,9 +25,9 @@ func (s *sequence) killAndRestart(ctx context.Context, indexes []int) error {
 func (s *sequence) pauseNode(ctx context.Context) error {
 	index := s.drawNodes(1)[0]
 	s.current.IsClockFault = true
-	err := s.Testbed.SignalNode(index, syscall.SIGSTOP)
+	err := s.Testbed.PauseProcess(index)
 	waitForDuration(ctx, s.drawFaultDuration())
-	return errors.Join(err, s.Testbed.SignalNode(index, syscall.SIGCONT))
+	return errors.Join(err, s.Testbed.ResumeProcess(index))
 }
 
 func (s *sequence) drainNode(ctx context.Context) error {

@@ -3,7 +3,6 @@ package testbed
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -15,11 +14,6 @@ import (
 // GetProcess returns the paths and the current PID of a node of a local cluster.
 func (t *Testbed) GetProcess(index int) devcluster.Node {
 	return t.local.GetNodes()[t.findProcess(index)]
-}
-
-// SignalNode sends signal to a node of a local cluster.
-func (t *Testbed) SignalNode(index int, signal os.Signal) error {
-	return t.local.Signal(t.findProcess(index), signal)
 }
 
 // DrainNode stops a node of a local cluster with SIGTERM.

@@ -64,6 +64,7 @@ type Testbed struct {
 	restartCounts map[int]int
 	exitError     error
 	meter         meter
+	pauses        pauses
 	// damagedNode and damagedPIDs may end by themselves. See RunDamagedNode.
 	damagedNode string
 	damagedPIDs []int
@@ -245,7 +246,7 @@ func queryNodes[Response any](ctx context.Context, t *Testbed,
 	responses, failures := make([]*Response, len(t.Nodes)), make([]error, len(t.Nodes))
 	var requests sync.WaitGroup
 	for index, node := range t.Nodes {
-		if !t.isNodeKilled(index) {
+		if !t.isNodeKilled(index) && !t.pauses.isNodeSilent(index) {
 			requests.Go(func() { responses[index], failures[index] = query(node.admin, ctx) })
 		}
 	}

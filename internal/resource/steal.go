@@ -1,0 +1,29 @@
+package resource
+
+import (
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+var initialStealTime = readStealTime(os.DirFS("/"))
+
+// GetStealTime returns the processor time that a hypervisor has withheld from all cores of the machine since the process
+// started. It is 0 where the kernel does not report that.
+func GetStealTime() time.Duration { return max(readStealTime(os.DirFS("/"))-initialStealTime, 0) }
+
+// readStealTime follows proc_stat(5): the first line is "cpu" and the sums of all cores, in ticks of USER_HZ.
+func readStealTime(root fs.FS) time.Duration {
+	const stealFieldIndex, tick = 8, 10 * time.Millisecond
+	// An unreadable file or field counts as 0.
+	content, _ := fs.ReadFile(root, "proc/stat")
+	firstLine, _, _ := strings.Cut(string(content), "\n")
+	fields := strings.Fields(firstLine)
+	if len(fields) <= stealFieldIndex {
+		return 0
+	}
+	tickCount, _ := strconv.ParseInt(fields[stealFieldIndex], 10, 64)
+	return time.Duration(tickCount) * tick
+}
