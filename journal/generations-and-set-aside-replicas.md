@@ -36,6 +36,10 @@ The first version copied on the node's loop, so a large replica stopped every gr
 
 Now the replica leaves its group at once, and its directory entry records that, so a restart continues. It writes a checkpoint if it needs one, another goroutine copies point-in-time iterators, and only then is it deleted. Keeping the earlier descriptor until the end would have needed no stored flag, but the node would have routed by it throughout. A crash between the copy and the deletion leaves two copies, which loses nothing.
 
+## Faults of discard
+
+A model-labelled tester found two on real processes. A frozen node agreed to a discard once it had heard a higher counter, although that generation's interrupted plan named its replicas; it now reads the plan from a member. And the server assumed that its topology only grows, so it panicked when the emptied directory returned it to the version of its cluster file. Keeping the later version would have carried the stopped side's changes into the other generation. The transport cannot replace a peer, so the process exits if one node ID then names another node.
+
 ## A wrong guess
 
 The generation was first stored only in `identity.json`. The manual repairs that file with a peer's copy, which would have moved a superseded directory into the new generation. The name of a second, empty file now repeats it.

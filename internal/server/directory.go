@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -81,7 +82,8 @@ func (s *Server) discardData(ctx context.Context, acceptsLoss bool) (*adminv1.Di
 		SetAsideReplicas: container.ConvertSlice(replicas, s.convertSetAside),
 	}
 	if response.EmptiesDirectory {
-		err = errors.Join(err, state.CheckDiscard())
+		err = errors.Join(err, recovery.CheckDiscard(s.GetTopology(), s.config.ID, state,
+			func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer { return s.broadcastRecoveryStep(ctx, nodes, step) }))
 	}
 	if err != nil || !acceptsLoss {
 		return response, err

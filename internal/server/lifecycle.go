@@ -64,6 +64,10 @@ func (s *Server) restartEngine() error {
 	s.stopEngine()
 	s.hasBeenReady.Store(false)
 	s.transport.ResetConnections()
+	if s.lifecycle.GetState().IsEmpty() {
+		// The generation that the node joins may not have removed the same nodes.
+		s.peerCallers.ClearRevocations()
+	}
 	if err := s.directory.Reopen(); err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ func (s *Server) driveEngine(run *engineRun) error {
 	s.batches.Start(s.transport.Wake)
 	defer s.batches.Stop()
 	for !s.isStopping.Load() {
+		if s.peerConflict != nil {
+			return s.peerConflict
+		}
 		timeout, err := l.runIteration(l.executors.runExecutors)
 		if join := l.executors.join; join.isExpecting && err == nil {
 			// The second iteration sends the executors' output, and halves the waits of Raft's messages and syncs.

@@ -90,6 +90,8 @@ type Server struct {
 	// peerClient calls the client ports of other nodes.
 	peerClient  *http.Client
 	peerCallers auth.PeerSet
+	// peerConflict, unless nil, stops the loop, which alone accesses it.
+	peerConflict error
 
 	iterationCount atomic.Uint64
 	loopStall      stallDetector

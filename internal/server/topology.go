@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,12 +25,15 @@ import (
 // controllerTimeout bounds the transaction of a step of a topology change, which takes about seven round trips.
 const controllerTimeout = 6 * time.Second
 
-// handleTopology is engine.Config.OnTopology.
+// handleTopology is engine.Config.OnTopology. After a discard, the node starts again from the version of its cluster
+// file, and may then learn other changes than those of its previous generation.
 func (s *Server) handleTopology(next *topology.Topology) {
-	knownCount := len(s.GetTopology().Nodes)
+	knownCount := min(len(s.GetTopology().Nodes), len(next.Nodes))
 	s.config.Live.SetTopology(next)
 	for _, node := range next.Nodes[knownCount:] {
-		s.transport.AddPeer(node.ID, s.describePeer(node.ID))
+		if err := s.transport.AddPeer(node.ID, s.describePeer(node.ID)); err != nil {
+			s.peerConflict = fmt.Errorf("the discarded generation had added another node, so restart this one: %w", err)
+		}
 	}
 	for _, node := range next.Nodes {
 		if node.IsRemoved {

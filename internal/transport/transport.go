@@ -108,7 +108,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t.logger = newLimitedLogger(config.Logger)
 	for id, peer := range config.Peers {
-		t.AddPeer(id, peer)
+		_ = t.AddPeer(id, peer) // The IDs are distinct.
 	}
 	var err error
 	if t.network, err = newNetwork(); err != nil {
@@ -124,13 +124,19 @@ func New(config Config) (*Transport, error) {
 	return t, nil
 }
 
-// AddPeer adds an element to Config.Peers, unless that has id. Only the loop may call it, also from a Handler.
-func (t *Transport) AddPeer(id ident.NodeID, peer Peer) {
+// AddPeer adds an element to Config.Peers, unless that has id. It fails if id has another name or address. Only the
+// loop may call it, also from a Handler.
+func (t *Transport) AddPeer(id ident.NodeID, peer Peer) error {
 	t.linksMutex.Lock()
 	defer t.linksMutex.Unlock()
-	if t.links[id] == nil && id != t.self {
+	switch known := t.links[id]; {
+	case id == t.self:
+	case known == nil:
 		t.links[id] = &link{id: id, peer: peer, heapIndex: notScheduled}
+	case known.peer.Name != peer.Name || known.peer.Address != peer.Address:
+		return fmt.Errorf("node ID %d is %s at %s, and was %s at %s", id, peer.Name, peer.Address, known.peer.Name, known.peer.Address)
 	}
+	return nil
 }
 
 // findLink returns nil for an unknown peer. It is safe on any goroutine.

@@ -128,3 +128,23 @@ func TestSupersededNodeKeepsItsDataUntilDiscard(t *testing.T) {
 	checkContains(t, d.runAsOperator(0, "discard", "--accept-loss"), "all replicas of the data directory")
 	d.waitUntilHealthy(0, len(sites))
 }
+
+// The cluster file of node 0 lacks the added node, so its discard returns it to an earlier version of the topology.
+func TestDiscardedNodeLearnsTheTopologyAgain(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, "", 0)
+	d.addNode("add-node", "--site", sites[0])
+	d.waitUntilHealthy(0, len(sites)+1)
+	for index := range d.nodes {
+		d.crashNode(index)
+	}
+	for index := range d.nodes {
+		if index != 0 {
+			d.editDirectory(index, startNextGeneration)
+		}
+		d.startNode(index, "1")
+	}
+	d.waitForStatusText("node-0 does not serve")
+	d.runAsOperator(0, "discard", "--accept-loss")
+	d.waitUntilHealthy(0, len(sites)+1)
+}

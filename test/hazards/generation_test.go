@@ -1,11 +1,13 @@
 package hazards
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -175,4 +177,41 @@ func TestDiscardedNodeRejoinsWithData(t *testing.T) {
 	}
 	s.waitUntilServing(nodeX)
 	s.requireCommittedValue(0, x)
+}
+
+// The command ends when only A has applied the plan. Z has the only copy of x, and hears the generation of A.
+func TestDiscardEmptiesPlannedNode(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x)
+	s.loseXAndY()
+	gateway, frozen := s.cluster.GetNode(nodeA), s.cluster.GetNode(nodeZ)
+	request := gateway.NewAcceptingRequest(gateway.ListSilentNodes())
+	_, err := recovery.Run(gateway.GetEngine().GetTopology(), request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+		if step.Plan == nil {
+			return gateway.BroadcastRecoveryStep(nodes, step)
+		}
+		gateway.BroadcastRecoveryStep([]ident.NodeID{nodeA}, step)
+		return []recovery.Answer{{Err: context.Canceled}}
+	})
+	s.runFor(stepTimeout)
+	s.requireSetup(err != nil && frozen.GetDisk().GetState().Highest.IsValid(), "Z has not heard of an interrupted recovery")
+	if frozen.Discard() == nil {
+		t.Fatal("Z has discarded the data that the plan of A names")
+	}
+	s.crashNode(nodeA)
+	if frozen.Discard() == nil {
+		t.Fatal("Z has discarded its data while no node with the plan answers")
+	}
+	s.restartNode(nodeA)
+	// Q, which is frozen too, is lost before the repeated command.
+	s.crashNode(nodeQ)
+	result, err := gateway.Recover(gateway.NewAcceptingRequest(gateway.ListSilentNodes()))
+	s.requireSetup(result.IsApplied, "the repeated command has applied no plan: %v", err)
+	s.requireCommittedValue(1, x)
+	s.restartNode(nodeQ)
+	s.runFor(stepTimeout)
+	s.requirePhase(generation.PhaseFrozen, nodeQ)
+	if err := s.cluster.GetNode(nodeQ).Discard(); err != nil {
+		t.Fatalf("Q cannot discard its data, which the last plan omits: %v", err)
+	}
 }

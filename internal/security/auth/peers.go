@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -30,3 +31,10 @@ func (s *PeerSet) GetOrCreateCaller(node ident.NodeID) *Caller {
 
 // RevokeCaller ends the present and future streams of node.
 func (s *PeerSet) RevokeCaller(node ident.NodeID) { s.GetOrCreateCaller(node).revoke() }
+
+// ClearRevocations lets the revoked nodes start streams again.
+func (s *PeerSet) ClearRevocations() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.callers, func(_ ident.NodeID, caller *Caller) bool { return caller.IsRevoked() })
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -35,12 +36,15 @@ func (n *Node) WithStorage(use func(storage.Log, storage.Store) error) error {
 }
 
 // Discard runs the discard command with --accept-loss on a running node. It deletes the set-aside replicas, and
-// empties the disk of a frozen or stopped node, which then starts again. It fails as generation.State.CheckDiscard does.
+// empties the disk of a frozen or stopped node, which then starts again. It fails as recovery.CheckDiscard does.
 func (n *Node) Discard() error {
 	n.cluster.Tracef("node %d discards its data in phase %q", n.id, n.GetPhase())
 	if n.GetPhase() == generation.PhaseActive {
 		n.disk.DeleteSetAside()
 		return nil
+	}
+	if err := recovery.CheckDiscard(n.GetEngine().GetTopology(), n.id, n.disk.GetState(), n.BroadcastRecoveryStep); err != nil {
+		return err
 	}
 	if err := n.process.lifecycle.Discard(n.disk.Erase); err != nil {
 		return err
