@@ -63,7 +63,7 @@ func NewCommand(name string, application fencetx.Application, options Options) *
 	root.AddCommand(newDevCommand(options), newInitCommand(), newTopologyCommand(), newTokenCommand(), newNodeCommand(application, options), newStatusCommand(), newFaultCommand())
 	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand())
 	root.AddCommand(newRecordsCommand(), newRecoverCommand(), newFreeCommand(), newCheckArchiveCommand())
-	root.AddCommand(newExportReplicasCommand(), newDiscardCommand())
+	root.AddCommand(newExportReplicasCommand(), newExportGapsCommand(), newDiscardCommand())
 	root.AddCommand(newBootstrapCommand())
 	root.Version = describeBuild().String()
 	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")

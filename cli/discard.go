@@ -20,14 +20,19 @@ func newDiscardCommand() *cobra.Command {
 		Use:   "discard",
 		Short: "Delete the data that a forced recovery has left on a node",
 		Long: "Delete the set-aside replicas of the node at --url. If a forced recovery has continued without that node, also\n" +
-			"empty its data directory, after which it rejoins. The data may be an only copy, so run export-replicas first.",
+			"empty its data directory, after which it rejoins. The data may be an only copy, so run export-replicas first.\n" +
+			"With --gaps, delete the gaps of all shards instead, which export-gaps saves.",
 		Args: cobra.NoArgs,
 	}
 	remote := AddRemoteFlags(command, adminTimeout)
 	acceptsLoss := command.Flags().Bool("accept-loss", false, "delete the data; without this flag the command only lists it")
+	selectsGaps := command.Flags().Bool("gaps", false, "select the gaps of the whole cluster instead of the node's replicas")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
+		if *selectsGaps {
+			return discardGaps(ctx, command, remote.newAdminClient(), *acceptsLoss)
+		}
 		response, err := remote.newAdminClient().Discard(ctx, &adminv1.DiscardRequest{AcceptLoss: *acceptsLoss})
 		if err != nil {
 			return err
@@ -67,33 +72,45 @@ func newExportReplicasCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
-		path, partialPath := arguments[0], arguments[0]+".partial"
-		if _, err := os.Lstat(path); err == nil {
-			return WithExitCode(fmt.Errorf("%s already exists", path), ExitUsage)
-		}
-		counts := map[string]int{}
-		var exportErr error
-		err := durablefile.Replace(path, 0o600, func(file io.Writer) error {
-			output := bufio.NewWriter(file)
-			exportErr = remote.newAdminClient().ExportReplicas(ctx, func(item *adminv1.ExportedItem) error {
-				counts[item.Kind+"s"]++
-				line, err := protojson.Marshal(item)
-				_, writeErr := output.Write(append(line, '\n'))
-				return errors.Join(err, writeErr)
-			})
-			if len(counts) == 0 {
-				return exportErr
-			}
-			return output.Flush()
+		path := arguments[0]
+		counts, err := writeExport(path, func(visit func(*adminv1.ExportedItem) error) error {
+			return remote.newAdminClient().ExportReplicas(ctx, visit)
 		})
 		if err != nil {
 			return err
-		}
-		if exportErr != nil {
-			return errors.Join(fmt.Errorf("%w; %s has what was read", exportErr, partialPath), os.Rename(path, partialPath))
 		}
 		return PrintResult(command, counts, fmt.Sprintf("Wrote %d records, %d intents and %d decisions to %s.",
 			counts["records"], counts["intents"], counts["decisions"], path))
 	}
 	return command
+}
+
+// writeExport writes the items of export to the new file path, and returns their counts by the plural of their kind.
+func writeExport(path string, export func(visit func(*adminv1.ExportedItem) error) error) (map[string]int, error) {
+	partialPath := path + ".partial"
+	if _, err := os.Lstat(path); err == nil {
+		return nil, WithExitCode(fmt.Errorf("%s already exists", path), ExitUsage)
+	}
+	counts := map[string]int{}
+	var exportErr error
+	err := durablefile.Replace(path, 0o600, func(file io.Writer) error {
+		output := bufio.NewWriter(file)
+		exportErr = export(func(item *adminv1.ExportedItem) error {
+			counts[item.Kind+"s"]++
+			line, err := protojson.Marshal(item)
+			_, writeErr := output.Write(append(line, '\n'))
+			return errors.Join(err, writeErr)
+		})
+		if len(counts) == 0 {
+			return exportErr
+		}
+		return output.Flush()
+	})
+	if err != nil {
+		return nil, err
+	}
+	if exportErr != nil {
+		return nil, errors.Join(fmt.Errorf("%w; %s has what was read", exportErr, partialPath), os.Rename(path, partialPath))
+	}
+	return counts, nil
 }

@@ -43,6 +43,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is frozen or stopped, or has a set-aside replica. `fencetx status` names the next step."
+      - alert: FencetxGapsReported
+        expr: fencetx_node_gaps > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A forced recovery may have left partial transactions on a shard of {{ $labels.instance }}. `fencetx status` lists the gaps."
       - alert: FencetxReplicaDamaged
         expr: fencetx_replica_damaged + fencetx_replica_digest_disputed > 0
         for: 5m

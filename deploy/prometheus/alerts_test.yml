@@ -14,6 +14,7 @@ tests:
       - { series: 'fencetx_node_frozen', values: 0x120 }
       - { series: 'fencetx_node_stopped', values: 0x59 1x60 }
       - { series: 'fencetx_node_set_aside_replicas', values: 0x120 }
+      - { series: 'fencetx_node_gaps', values: 0x59 1x60 }
       - { series: 'fencetx_replica_damaged', values: 0x120 }
       - { series: 'fencetx_replica_digest_disputed', values: 0x59 1x60 }
       - { series: 'fencetx_disk_available_bytes', values: 1000x59 1000-10x60 }
@@ -35,6 +36,7 @@ tests:
           - { labels: '{alertname="FencetxIntentsInDoubt"}', value: 1 }
           - { labels: '{alertname="FencetxFilesDamaged"}', value: 1 }
           - { labels: '{alertname="FencetxRecoveryUnresolved"}', value: 1 }
+          - { labels: '{alertname="FencetxGapsReported"}', value: 1 }
           - { labels: '{alertname="FencetxReplicaDamaged"}', value: 1 }
           - { labels: '{alertname="FencetxDiskFilling"}', value: 1 }
           - { labels: '{alertname="FencetxCertificateExpiring"}', value: 1 }

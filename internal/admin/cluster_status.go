@@ -56,6 +56,7 @@ func GatherClusterStatus(ctx context.Context, cluster Cluster) *adminv1.ClusterS
 	summarizeNodes(result, layout)
 	for _, node := range slices.Concat(result.Nodes, fetchRemovedNodes(ctx, cluster, result.Nodes)) {
 		AddDirectoryProblems(result, node.GetDirectory())
+		result.Gaps = append(result.Gaps, node.GetDirectory().GetGaps()...)
 	}
 	return result
 }

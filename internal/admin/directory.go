@@ -18,14 +18,36 @@ func (c *Client) Discard(ctx context.Context, request *adminv1.DiscardRequest) (
 
 // ExportReplicas passes to visit the contents of the replicas that Discard would delete.
 func (c *Client) ExportReplicas(ctx context.Context, visit func(*adminv1.ExportedItem) error) error {
+	return receiveItems(ctx, c, c.directory.ExportReplicas, &adminv1.ExportReplicasRequest{}, visit)
+}
+
+// DiscardGaps deletes the gaps of the cluster's shards.
+func (c *Client) DiscardGaps(ctx context.Context, request *adminv1.DiscardGapsRequest) (*adminv1.DiscardGapsResponse, error) {
+	return callMethod(ctx, c, c.directory.DiscardGaps, request)
+}
+
+// ExportGaps passes to visit what DiscardGaps would delete. A nil target selects all shards.
+func (c *Client) ExportGaps(ctx context.Context, target *adminv1.ShardTarget, visit func(*adminv1.ExportedItem) error) error {
+	return receiveItems(ctx, c, c.directory.ExportGaps, &adminv1.ExportGapsRequest{ShardTarget: target}, visit)
+}
+
+// exportResponse is a pointer to one message of an export.
+type exportResponse[Response any] interface {
+	*Response
+	GetItems() []*adminv1.ExportedItem
+}
+
+func receiveItems[Request, Response any, Pointer exportResponse[Response]](ctx context.Context, c *Client,
+	method func(context.Context, *connect.Request[Request]) (*connect.ServerStreamForClient[Response], error),
+	request *Request, visit func(*adminv1.ExportedItem) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.directory.ExportReplicas(ctx, connect.NewRequest(&adminv1.ExportReplicasRequest{}))
+	stream, err := method(ctx, connect.NewRequest(request))
 	if err != nil {
 		return c.convertError(err)
 	}
 	for stream.Receive() {
-		for _, item := range stream.Msg().Items {
+		for _, item := range Pointer(stream.Msg()).GetItems() {
 			if err := visit(item); err != nil {
 				return err
 			}

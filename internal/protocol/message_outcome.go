@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -56,6 +58,33 @@ type Outcomes struct {
 	Term uint32
 	// Releases has quiesced transactions of Term that have no commit for the shard above Closed.
 	Releases []uint64
+	// Acked is the timestamp in the shard's last logged acknowledgement. It is 0 unless From is.
+	Acked clock.Timestamp
+	// Losses has the forced recoveries that may have lost decisions of the coordinator, oldest first.
+	Losses []Loss
+	// IsFromLeader is false in the answer of a follower, whose log may lack decisions of earlier terms.
+	IsFromLeader bool
+}
+
+// The flags of an encoded Outcomes.
+const (
+	// outcomesAcked reports that Acked is encoded instead of From.
+	outcomesAcked = 1 << iota
+	outcomesFromLeader
+	outcomesLosses
+)
+
+func (m *Outcomes) getFlags() (flags byte) {
+	if m.From == 0 {
+		flags |= outcomesAcked
+	}
+	if m.IsFromLeader {
+		flags |= outcomesFromLeader
+	}
+	if len(m.Losses) > 0 {
+		flags |= outcomesLosses
+	}
+	return flags
 }
 
 // MessageOutcomes is the kind of Outcomes.
@@ -76,7 +105,11 @@ func (m *Outcomes) IsValid(known KnownIDs) bool { return m.isKnown(known) }
 func (m *Outcomes) Encode(w *wire.Writer) {
 	putPair(w, m.Pair)
 	PutTimestamp(w, m.Closed)
-	w.PutInt(int64(m.Closed - m.From))
+	w.PutByte(m.getFlags())
+	w.PutInt(int64(m.Closed - cmp.Or(m.From, m.Acked)))
+	if len(m.Losses) > 0 {
+		wire.PutList(w, m.Losses, PutLoss)
+	}
 	w.PutUint32(m.Term)
 	w.PutCount(len(m.Commits))
 	replacementCount := 0
@@ -97,10 +130,21 @@ func (m *Outcomes) Encode(w *wire.Writer) {
 	putSequences(w, m.Releases)
 }
 
-// Decode implements Message. It reuses the memory of Commits.
+// Decode implements Message. It reuses the memory of Commits and Losses.
 func (m *Outcomes) Decode(r *wire.Reader) {
 	m.Pair, m.Closed = getPair(r), GetTimestamp(r)
-	m.From, m.Term, m.Commits = m.Closed-clock.Timestamp(r.GetInt()), r.GetUint32(), m.Commits[:0]
+	flags := r.GetByte()
+	m.From, m.Acked, m.IsFromLeader = m.Closed-clock.Timestamp(r.GetInt()), 0, flags&outcomesFromLeader != 0
+	if flags&outcomesAcked != 0 {
+		m.From, m.Acked = 0, m.From
+	}
+	m.Losses = m.Losses[:0]
+	if flags&outcomesLosses != 0 {
+		for range r.GetCount() {
+			m.Losses = append(m.Losses, ReadLoss(r))
+		}
+	}
+	m.Term, m.Commits = r.GetUint32(), m.Commits[:0]
 	for range r.GetCount() {
 		m.Commits = append(m.Commits, GetCommit(r, m.Closed))
 	}

@@ -315,8 +315,10 @@ type ClusterStatus struct {
 	DataProblems []string `protobuf:"bytes,60,rep,name=data_problems,json=dataProblems,proto3" json:"data_problems,omitempty"`
 	// The command that continues the groups which wait, and whether it can lose commits. Only the status command sets it.
 	RecoveryAdvice string `protobuf:"bytes,80,opt,name=recovery_advice,json=recoveryAdvice,proto3" json:"recovery_advice,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The gaps of the shards that a reachable node leads. data_problems describes them too.
+	Gaps          []*Gap `protobuf:"bytes,90,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -487,6 +489,13 @@ func (x *ClusterStatus) GetRecoveryAdvice() string {
 		return x.RecoveryAdvice
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 type UnreachableNode struct {
@@ -2828,7 +2837,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\x9b\x01\n" +
 	"\x15GetSiteStatusResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.fencetx.admin.v1.NodeStatusR\x05nodes\x12N\n" +
-	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\x89\b\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\v2!.fencetx.admin.v1.UnreachableNodeR\x10unreachableNodes\"\xb4\b\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -2853,7 +2862,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12I\n" +
 	"\x0fchanging_groups\x182 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x0echangingGroups\x12#\n" +
 	"\rdata_problems\x18< \x03(\tR\fdataProblems\x12'\n" +
-	"\x0frecovery_advice\x18P \x01(\tR\x0erecoveryAdvice\"a\n" +
+	"\x0frecovery_advice\x18P \x01(\tR\x0erecoveryAdvice\x12)\n" +
+	"\x04gaps\x18Z \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"a\n" +
 	"\x0fUnreachableNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -3144,35 +3154,36 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*YieldLeadershipResponse)(nil),     // 32: fencetx.admin.v1.YieldLeadershipResponse
 	(*Target)(nil),                      // 33: fencetx.admin.v1.Target
 	(*durationpb.Duration)(nil),         // 34: google.protobuf.Duration
-	(*Histogram)(nil),                   // 35: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 36: fencetx.admin.v1.HotRecord
-	(*DirectoryStatus)(nil),             // 37: fencetx.admin.v1.DirectoryStatus
-	(*timestamppb.Timestamp)(nil),       // 38: google.protobuf.Timestamp
-	(*LossEvidence)(nil),                // 39: fencetx.admin.v1.LossEvidence
-	(*BootstrapRequest)(nil),            // 40: fencetx.admin.v1.BootstrapRequest
-	(*GetBootstrapReportRequest)(nil),   // 41: fencetx.admin.v1.GetBootstrapReportRequest
-	(*ApplyBootstrapPlanRequest)(nil),   // 42: fencetx.admin.v1.ApplyBootstrapPlanRequest
-	(*GetOverviewRequest)(nil),          // 43: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 44: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 45: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 46: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 47: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 48: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 49: fencetx.admin.v1.InjectResourceFaultRequest
-	(*RecoverRequest)(nil),              // 50: fencetx.admin.v1.RecoverRequest
-	(*RunRecoveryStepRequest)(nil),      // 51: fencetx.admin.v1.RunRecoveryStepRequest
-	(*BootstrapResponse)(nil),           // 52: fencetx.admin.v1.BootstrapResponse
-	(*GetBootstrapReportResponse)(nil),  // 53: fencetx.admin.v1.GetBootstrapReportResponse
-	(*ApplyBootstrapPlanResponse)(nil),  // 54: fencetx.admin.v1.ApplyBootstrapPlanResponse
-	(*GetOverviewResponse)(nil),         // 55: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 56: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 57: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 58: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 59: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 60: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 61: fencetx.admin.v1.InjectResourceFaultResponse
-	(*RecoverResponse)(nil),             // 62: fencetx.admin.v1.RecoverResponse
-	(*RunRecoveryStepResponse)(nil),     // 63: fencetx.admin.v1.RunRecoveryStepResponse
+	(*Gap)(nil),                         // 35: fencetx.admin.v1.Gap
+	(*Histogram)(nil),                   // 36: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 37: fencetx.admin.v1.HotRecord
+	(*DirectoryStatus)(nil),             // 38: fencetx.admin.v1.DirectoryStatus
+	(*timestamppb.Timestamp)(nil),       // 39: google.protobuf.Timestamp
+	(*LossEvidence)(nil),                // 40: fencetx.admin.v1.LossEvidence
+	(*BootstrapRequest)(nil),            // 41: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 42: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 43: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 44: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 45: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 46: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 47: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 48: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 49: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 50: fencetx.admin.v1.InjectResourceFaultRequest
+	(*RecoverRequest)(nil),              // 51: fencetx.admin.v1.RecoverRequest
+	(*RunRecoveryStepRequest)(nil),      // 52: fencetx.admin.v1.RunRecoveryStepRequest
+	(*BootstrapResponse)(nil),           // 53: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 54: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 55: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 56: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 57: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 58: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 59: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 60: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 61: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 62: fencetx.admin.v1.InjectResourceFaultResponse
+	(*RecoverResponse)(nil),             // 63: fencetx.admin.v1.RecoverResponse
+	(*RunRecoveryStepResponse)(nil),     // 64: fencetx.admin.v1.RunRecoveryStepResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
@@ -3190,87 +3201,88 @@ var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	14, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	26, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	34, // 15: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
-	12, // 16: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
-	13, // 17: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
-	14, // 18: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
-	15, // 19: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	35, // 20: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	36, // 21: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
-	11, // 22: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
-	25, // 23: fencetx.admin.v1.NodeStatus.creator:type_name -> fencetx.admin.v1.Creator
-	10, // 24: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	37, // 25: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
-	34, // 26: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	38, // 27: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	38, // 28: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	39, // 29: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	39, // 30: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	34, // 31: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	34, // 32: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	34, // 33: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	34, // 34: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	34, // 35: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	34, // 36: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	34, // 37: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	16, // 38: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	18, // 39: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	20, // 40: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	25, // 41: fencetx.admin.v1.TopologyChange.creators:type_name -> fencetx.admin.v1.Creator
-	24, // 42: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	26, // 43: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	24, // 44: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 45: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 46: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 47: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 48: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 49: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	40, // 50: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
-	41, // 51: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
-	42, // 52: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
-	43, // 53: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	44, // 54: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	45, // 55: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	46, // 56: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	47, // 57: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	48, // 58: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	16, // 59: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	18, // 60: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	20, // 61: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	49, // 62: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	22, // 63: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	50, // 64: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
-	51, // 65: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
-	27, // 66: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	29, // 67: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	31, // 68: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 69: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 70: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 71: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	52, // 72: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
-	53, // 73: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
-	54, // 74: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
-	55, // 75: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	56, // 76: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	57, // 77: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	58, // 78: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	59, // 79: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	60, // 80: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	17, // 81: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	19, // 82: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	21, // 83: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	61, // 84: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	23, // 85: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	62, // 86: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
-	63, // 87: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
-	28, // 88: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	30, // 89: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	32, // 90: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	69, // [69:91] is the sub-list for method output_type
-	47, // [47:69] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 15: fencetx.admin.v1.ClusterStatus.gaps:type_name -> fencetx.admin.v1.Gap
+	34, // 16: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	12, // 17: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
+	13, // 18: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
+	14, // 19: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
+	15, // 20: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
+	36, // 21: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	37, // 22: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	11, // 23: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
+	25, // 24: fencetx.admin.v1.NodeStatus.creator:type_name -> fencetx.admin.v1.Creator
+	10, // 25: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
+	38, // 26: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
+	34, // 27: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	39, // 28: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	39, // 29: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	40, // 30: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	40, // 31: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	34, // 32: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	34, // 33: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	34, // 34: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	34, // 35: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	34, // 36: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	34, // 37: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	34, // 38: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	16, // 39: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 40: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 41: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	25, // 42: fencetx.admin.v1.TopologyChange.creators:type_name -> fencetx.admin.v1.Creator
+	24, // 43: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	26, // 44: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	24, // 45: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 46: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 47: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 48: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 49: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 50: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	41, // 51: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	42, // 52: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	43, // 53: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	44, // 54: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	45, // 55: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	46, // 56: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	47, // 57: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	48, // 58: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	49, // 59: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	16, // 60: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 61: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 62: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	50, // 63: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	22, // 64: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	51, // 65: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
+	52, // 66: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
+	27, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	29, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	31, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	53, // 73: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	54, // 74: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	55, // 75: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	56, // 76: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	57, // 77: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	58, // 78: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	59, // 79: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	60, // 80: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	61, // 81: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	17, // 82: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	19, // 83: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	21, // 84: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	62, // 85: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	23, // 86: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	63, // 87: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
+	64, // 88: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
+	28, // 89: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	30, // 90: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	32, // 91: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	70, // [70:92] is the sub-list for method output_type
+	48, // [48:70] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }

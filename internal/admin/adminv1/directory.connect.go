@@ -38,6 +38,12 @@ const (
 	// DirectoryServiceDiscardProcedure is the fully-qualified name of the DirectoryService's Discard
 	// RPC.
 	DirectoryServiceDiscardProcedure = "/fencetx.admin.v1.DirectoryService/Discard"
+	// DirectoryServiceExportGapsProcedure is the fully-qualified name of the DirectoryService's
+	// ExportGaps RPC.
+	DirectoryServiceExportGapsProcedure = "/fencetx.admin.v1.DirectoryService/ExportGaps"
+	// DirectoryServiceDiscardGapsProcedure is the fully-qualified name of the DirectoryService's
+	// DiscardGaps RPC.
+	DirectoryServiceDiscardGapsProcedure = "/fencetx.admin.v1.DirectoryService/DiscardGaps"
 )
 
 // DirectoryServiceClient is a client for the fencetx.admin.v1.DirectoryService service.
@@ -46,6 +52,10 @@ type DirectoryServiceClient interface {
 	ExportReplicas(context.Context, *connect.Request[ExportReplicasRequest]) (*connect.ServerStreamForClient[ExportReplicasResponse], error)
 	// Discard deletes the set-aside replicas, and empties a directory that a later generation has superseded.
 	Discard(context.Context, *connect.Request[DiscardRequest]) (*connect.Response[DiscardResponse], error)
+	// ExportGaps returns the gaps of all shards, and the writes of the intents that were aborted within them.
+	ExportGaps(context.Context, *connect.Request[ExportGapsRequest]) (*connect.ServerStreamForClient[ExportGapsResponse], error)
+	// DiscardGaps deletes what ExportGaps returns. Both fail unless each shard has a leader that has finished its checks.
+	DiscardGaps(context.Context, *connect.Request[DiscardGapsRequest]) (*connect.Response[DiscardGapsResponse], error)
 }
 
 // NewDirectoryServiceClient constructs a client for the fencetx.admin.v1.DirectoryService service.
@@ -71,6 +81,18 @@ func NewDirectoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(directoryServiceMethods.ByName("Discard")),
 			connect.WithClientOptions(opts...),
 		),
+		exportGaps: connect.NewClient[ExportGapsRequest, ExportGapsResponse](
+			httpClient,
+			baseURL+DirectoryServiceExportGapsProcedure,
+			connect.WithSchema(directoryServiceMethods.ByName("ExportGaps")),
+			connect.WithClientOptions(opts...),
+		),
+		discardGaps: connect.NewClient[DiscardGapsRequest, DiscardGapsResponse](
+			httpClient,
+			baseURL+DirectoryServiceDiscardGapsProcedure,
+			connect.WithSchema(directoryServiceMethods.ByName("DiscardGaps")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -78,6 +100,8 @@ func NewDirectoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type directoryServiceClient struct {
 	exportReplicas *connect.Client[ExportReplicasRequest, ExportReplicasResponse]
 	discard        *connect.Client[DiscardRequest, DiscardResponse]
+	exportGaps     *connect.Client[ExportGapsRequest, ExportGapsResponse]
+	discardGaps    *connect.Client[DiscardGapsRequest, DiscardGapsResponse]
 }
 
 // ExportReplicas calls fencetx.admin.v1.DirectoryService.ExportReplicas.
@@ -90,12 +114,26 @@ func (c *directoryServiceClient) Discard(ctx context.Context, req *connect.Reque
 	return c.discard.CallUnary(ctx, req)
 }
 
+// ExportGaps calls fencetx.admin.v1.DirectoryService.ExportGaps.
+func (c *directoryServiceClient) ExportGaps(ctx context.Context, req *connect.Request[ExportGapsRequest]) (*connect.ServerStreamForClient[ExportGapsResponse], error) {
+	return c.exportGaps.CallServerStream(ctx, req)
+}
+
+// DiscardGaps calls fencetx.admin.v1.DirectoryService.DiscardGaps.
+func (c *directoryServiceClient) DiscardGaps(ctx context.Context, req *connect.Request[DiscardGapsRequest]) (*connect.Response[DiscardGapsResponse], error) {
+	return c.discardGaps.CallUnary(ctx, req)
+}
+
 // DirectoryServiceHandler is an implementation of the fencetx.admin.v1.DirectoryService service.
 type DirectoryServiceHandler interface {
 	// ExportReplicas returns the set-aside replicas and, on a frozen or stopped node, all others.
 	ExportReplicas(context.Context, *connect.Request[ExportReplicasRequest], *connect.ServerStream[ExportReplicasResponse]) error
 	// Discard deletes the set-aside replicas, and empties a directory that a later generation has superseded.
 	Discard(context.Context, *connect.Request[DiscardRequest]) (*connect.Response[DiscardResponse], error)
+	// ExportGaps returns the gaps of all shards, and the writes of the intents that were aborted within them.
+	ExportGaps(context.Context, *connect.Request[ExportGapsRequest], *connect.ServerStream[ExportGapsResponse]) error
+	// DiscardGaps deletes what ExportGaps returns. Both fail unless each shard has a leader that has finished its checks.
+	DiscardGaps(context.Context, *connect.Request[DiscardGapsRequest]) (*connect.Response[DiscardGapsResponse], error)
 }
 
 // NewDirectoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -117,12 +155,28 @@ func NewDirectoryServiceHandler(svc DirectoryServiceHandler, opts ...connect.Han
 		connect.WithSchema(directoryServiceMethods.ByName("Discard")),
 		connect.WithHandlerOptions(opts...),
 	)
+	directoryServiceExportGapsHandler := connect.NewServerStreamHandler(
+		DirectoryServiceExportGapsProcedure,
+		svc.ExportGaps,
+		connect.WithSchema(directoryServiceMethods.ByName("ExportGaps")),
+		connect.WithHandlerOptions(opts...),
+	)
+	directoryServiceDiscardGapsHandler := connect.NewUnaryHandler(
+		DirectoryServiceDiscardGapsProcedure,
+		svc.DiscardGaps,
+		connect.WithSchema(directoryServiceMethods.ByName("DiscardGaps")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fencetx.admin.v1.DirectoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DirectoryServiceExportReplicasProcedure:
 			directoryServiceExportReplicasHandler.ServeHTTP(w, r)
 		case DirectoryServiceDiscardProcedure:
 			directoryServiceDiscardHandler.ServeHTTP(w, r)
+		case DirectoryServiceExportGapsProcedure:
+			directoryServiceExportGapsHandler.ServeHTTP(w, r)
+		case DirectoryServiceDiscardGapsProcedure:
+			directoryServiceDiscardGapsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -138,4 +192,12 @@ func (UnimplementedDirectoryServiceHandler) ExportReplicas(context.Context, *con
 
 func (UnimplementedDirectoryServiceHandler) Discard(context.Context, *connect.Request[DiscardRequest]) (*connect.Response[DiscardResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.DirectoryService.Discard is not implemented"))
+}
+
+func (UnimplementedDirectoryServiceHandler) ExportGaps(context.Context, *connect.Request[ExportGapsRequest], *connect.ServerStream[ExportGapsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.DirectoryService.ExportGaps is not implemented"))
+}
+
+func (UnimplementedDirectoryServiceHandler) DiscardGaps(context.Context, *connect.Request[DiscardGapsRequest]) (*connect.Response[DiscardGapsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.DirectoryService.DiscardGaps is not implemented"))
 }

@@ -31,7 +31,11 @@ type DirectoryStatus struct {
 	Phase            string             `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase,omitempty"`
 	SetAsideReplicas []*SetAsideReplica `protobuf:"bytes,4,rep,name=set_aside_replicas,json=setAsideReplicas,proto3" json:"set_aside_replicas,omitempty"`
 	// What an operator must resolve, with the commands that do so.
-	Problems      []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	Problems []string `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The shards that the node leads, and that have compared their logs with those of all recovered groups.
+	CheckedShards []string `protobuf:"bytes,10,rep,name=checked_shards,json=checkedShards,proto3" json:"checked_shards,omitempty"`
+	// The gaps of the shards that the node leads.
+	Gaps          []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +105,357 @@ func (x *DirectoryStatus) GetProblems() []string {
 	return nil
 }
 
+func (x *DirectoryStatus) GetCheckedShards() []string {
+	if x != nil {
+		return x.CheckedShards
+	}
+	return nil
+}
+
+func (x *DirectoryStatus) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// Gap is an interval of one coordinator's commit timestamps, whose transactions may be partly installed.
+type Gap struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Coordinator string                 `protobuf:"bytes,2,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	// The interval is above from_timestamp, and up to to_timestamp.
+	FromTimestamp int64 `protobuf:"varint,3,opt,name=from_timestamp,json=fromTimestamp,proto3" json:"from_timestamp,omitempty"`
+	ToTimestamp   int64 `protobuf:"varint,4,opt,name=to_timestamp,json=toTimestamp,proto3" json:"to_timestamp,omitempty"`
+	// Any of "lost_decisions", "lost_commits", "lost_intents", "aborted_intents" and "lost_records".
+	Causes []string `protobuf:"bytes,5,rep,name=causes,proto3" json:"causes,omitempty"`
+	// The intents that the shard has aborted within the gap.
+	IntentCount uint32 `protobuf:"varint,6,opt,name=intent_count,json=intentCount,proto3" json:"intent_count,omitempty"`
+	// Those whose writes the shard has not kept, because of its size limit.
+	OmittedIntentCount uint32 `protobuf:"varint,7,opt,name=omitted_intent_count,json=omittedIntentCount,proto3" json:"omitted_intent_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gap) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *Gap) GetCoordinator() string {
+	if x != nil {
+		return x.Coordinator
+	}
+	return ""
+}
+
+func (x *Gap) GetFromTimestamp() int64 {
+	if x != nil {
+		return x.FromTimestamp
+	}
+	return 0
+}
+
+func (x *Gap) GetToTimestamp() int64 {
+	if x != nil {
+		return x.ToTimestamp
+	}
+	return 0
+}
+
+func (x *Gap) GetCauses() []string {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *Gap) GetIntentCount() uint32 {
+	if x != nil {
+		return x.IntentCount
+	}
+	return 0
+}
+
+func (x *Gap) GetOmittedIntentCount() uint32 {
+	if x != nil {
+		return x.OmittedIntentCount
+	}
+	return 0
+}
+
+// ShardTarget restricts a request to a shard that the called node leads.
+type ShardTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Shard         string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardTarget) Reset() {
+	*x = ShardTarget{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardTarget) ProtoMessage() {}
+
+func (x *ShardTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardTarget.ProtoReflect.Descriptor instead.
+func (*ShardTarget) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardTarget) GetTarget() *Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ShardTarget) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type ExportGapsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only a node sets this.
+	ShardTarget   *ShardTarget `protobuf:"bytes,1,opt,name=shard_target,json=shardTarget,proto3" json:"shard_target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportGapsRequest) Reset() {
+	*x = ExportGapsRequest{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportGapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportGapsRequest) ProtoMessage() {}
+
+func (x *ExportGapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportGapsRequest.ProtoReflect.Descriptor instead.
+func (*ExportGapsRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExportGapsRequest) GetShardTarget() *ShardTarget {
+	if x != nil {
+		return x.ShardTarget
+	}
+	return nil
+}
+
+type ExportGapsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*ExportedItem        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportGapsResponse) Reset() {
+	*x = ExportGapsResponse{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportGapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportGapsResponse) ProtoMessage() {}
+
+func (x *ExportGapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportGapsResponse.ProtoReflect.Descriptor instead.
+func (*ExportGapsResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExportGapsResponse) GetItems() []*ExportedItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type DiscardGapsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without this the call changes nothing, and returns what it would delete.
+	AcceptLoss bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Only a node sets this.
+	ShardTarget   *ShardTarget `protobuf:"bytes,2,opt,name=shard_target,json=shardTarget,proto3" json:"shard_target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardGapsRequest) Reset() {
+	*x = DiscardGapsRequest{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardGapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardGapsRequest) ProtoMessage() {}
+
+func (x *DiscardGapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardGapsRequest.ProtoReflect.Descriptor instead.
+func (*DiscardGapsRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiscardGapsRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
+}
+
+func (x *DiscardGapsRequest) GetShardTarget() *ShardTarget {
+	if x != nil {
+		return x.ShardTarget
+	}
+	return nil
+}
+
+type DiscardGapsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardGapsResponse) Reset() {
+	*x = DiscardGapsResponse{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardGapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardGapsResponse) ProtoMessage() {}
+
+func (x *DiscardGapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardGapsResponse.ProtoReflect.Descriptor instead.
+func (*DiscardGapsResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiscardGapsResponse) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // SetAsideReplica is the copy of a replica that may have entries which its group lacks.
 type SetAsideReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -114,7 +469,7 @@ type SetAsideReplica struct {
 
 func (x *SetAsideReplica) Reset() {
 	*x = SetAsideReplica{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[1]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +481,7 @@ func (x *SetAsideReplica) String() string {
 func (*SetAsideReplica) ProtoMessage() {}
 
 func (x *SetAsideReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[1]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +494,7 @@ func (x *SetAsideReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAsideReplica.ProtoReflect.Descriptor instead.
 func (*SetAsideReplica) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetAsideReplica) GetNumber() uint32 {
@@ -180,7 +535,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[2]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +547,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[2]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +560,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiscardRequest) GetAcceptLoss() bool {
@@ -226,7 +581,7 @@ type DiscardResponse struct {
 
 func (x *DiscardResponse) Reset() {
 	*x = DiscardResponse{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[3]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +593,7 @@ func (x *DiscardResponse) String() string {
 func (*DiscardResponse) ProtoMessage() {}
 
 func (x *DiscardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[3]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +606,7 @@ func (x *DiscardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardResponse.ProtoReflect.Descriptor instead.
 func (*DiscardResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardResponse) GetNode() string {
@@ -283,7 +638,7 @@ type ExportReplicasRequest struct {
 
 func (x *ExportReplicasRequest) Reset() {
 	*x = ExportReplicasRequest{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[4]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +650,7 @@ func (x *ExportReplicasRequest) String() string {
 func (*ExportReplicasRequest) ProtoMessage() {}
 
 func (x *ExportReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[4]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +663,7 @@ func (x *ExportReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ExportReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 type ExportReplicasResponse struct {
@@ -320,7 +675,7 @@ type ExportReplicasResponse struct {
 
 func (x *ExportReplicasResponse) Reset() {
 	*x = ExportReplicasResponse{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[5]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +687,7 @@ func (x *ExportReplicasResponse) String() string {
 func (*ExportReplicasResponse) ProtoMessage() {}
 
 func (x *ExportReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[5]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +700,7 @@ func (x *ExportReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ExportReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportReplicasResponse) GetItems() []*ExportedItem {
@@ -358,7 +713,7 @@ func (x *ExportReplicasResponse) GetItems() []*ExportedItem {
 // ExportedItem is one part of a replica's state after its last stored entry.
 type ExportedItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "record", "intent" or "decision".
+	// "record", "intent", "decision" or "gap".
 	Kind  string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Group string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	// SetAsideReplica.number, or 0 for a replica of the directory itself.
@@ -376,13 +731,14 @@ type ExportedItem struct {
 	// The subtransaction that wrote an intent.
 	Owner           string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	CommitTimestamp int64  `protobuf:"varint,11,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	Gap             *Gap   `protobuf:"bytes,20,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExportedItem) Reset() {
 	*x = ExportedItem{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[6]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +750,7 @@ func (x *ExportedItem) String() string {
 func (*ExportedItem) ProtoMessage() {}
 
 func (x *ExportedItem) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[6]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +763,7 @@ func (x *ExportedItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedItem.ProtoReflect.Descriptor instead.
 func (*ExportedItem) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportedItem) GetKind() string {
@@ -500,6 +856,13 @@ func (x *ExportedItem) GetCommitTimestamp() int64 {
 	return 0
 }
 
+func (x *ExportedItem) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
 type isExportedItem_Content interface {
 	isExportedItem_Content()
 }
@@ -526,7 +889,7 @@ var File_fencetx_admin_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	" fencetx/admin/v1/directory.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\"\xe3\x01\n" +
+	" fencetx/admin/v1/directory.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\"\xb5\x02\n" +
 	"\x0fDirectoryStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
@@ -534,7 +897,31 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\x12generation_counter\x18\x02 \x01(\x04R\x11generationCounter\x12\x14\n" +
 	"\x05phase\x18\x03 \x01(\tR\x05phase\x12O\n" +
 	"\x12set_aside_replicas\x18\x04 \x03(\v2!.fencetx.admin.v1.SetAsideReplicaR\x10setAsideReplicas\x12\x1a\n" +
-	"\bproblems\x18\x05 \x03(\tR\bproblems\"{\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\x12%\n" +
+	"\x0echecked_shards\x18\n" +
+	" \x03(\tR\rcheckedShards\x12)\n" +
+	"\x04gaps\x18\v \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"\xf4\x01\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12 \n" +
+	"\vcoordinator\x18\x02 \x01(\tR\vcoordinator\x12%\n" +
+	"\x0efrom_timestamp\x18\x03 \x01(\x03R\rfromTimestamp\x12!\n" +
+	"\fto_timestamp\x18\x04 \x01(\x03R\vtoTimestamp\x12\x16\n" +
+	"\x06causes\x18\x05 \x03(\tR\x06causes\x12!\n" +
+	"\fintent_count\x18\x06 \x01(\rR\vintentCount\x120\n" +
+	"\x14omitted_intent_count\x18\a \x01(\rR\x12omittedIntentCount\"U\n" +
+	"\vShardTarget\x120\n" +
+	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\"U\n" +
+	"\x11ExportGapsRequest\x12@\n" +
+	"\fshard_target\x18\x01 \x01(\v2\x1d.fencetx.admin.v1.ShardTargetR\vshardTarget\"J\n" +
+	"\x12ExportGapsResponse\x124\n" +
+	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\"w\n" +
+	"\x12DiscardGapsRequest\x12\x1f\n" +
+	"\vaccept_loss\x18\x01 \x01(\bR\n" +
+	"acceptLoss\x12@\n" +
+	"\fshard_target\x18\x02 \x01(\v2\x1d.fencetx.admin.v1.ShardTargetR\vshardTarget\"@\n" +
+	"\x13DiscardGapsResponse\x12)\n" +
+	"\x04gaps\x18\x01 \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"{\n" +
 	"\x0fSetAsideReplica\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
@@ -550,7 +937,7 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\x12set_aside_replicas\x18\x03 \x03(\v2!.fencetx.admin.v1.SetAsideReplicaR\x10setAsideReplicas\"\x17\n" +
 	"\x15ExportReplicasRequest\"N\n" +
 	"\x16ExportReplicasResponse\x124\n" +
-	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\"\xf1\x02\n" +
+	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\"\x9a\x03\n" +
 	"\fExportedItem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12(\n" +
@@ -564,11 +951,15 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\t \x01(\tR\rtransactionId\x12\x14\n" +
 	"\x05owner\x18\n" +
 	" \x01(\tR\x05owner\x12)\n" +
-	"\x10commit_timestamp\x18\v \x01(\x03R\x0fcommitTimestampB\t\n" +
-	"\acontent2\xc9\x01\n" +
+	"\x10commit_timestamp\x18\v \x01(\x03R\x0fcommitTimestamp\x12'\n" +
+	"\x03gap\x18\x14 \x01(\v2\x15.fencetx.admin.v1.GapR\x03gapB\t\n" +
+	"\acontent2\x80\x03\n" +
 	"\x10DirectoryService\x12e\n" +
 	"\x0eExportReplicas\x12'.fencetx.admin.v1.ExportReplicasRequest\x1a(.fencetx.admin.v1.ExportReplicasResponse0\x01\x12N\n" +
-	"\aDiscard\x12 .fencetx.admin.v1.DiscardRequest\x1a!.fencetx.admin.v1.DiscardResponseB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
+	"\aDiscard\x12 .fencetx.admin.v1.DiscardRequest\x1a!.fencetx.admin.v1.DiscardResponse\x12Y\n" +
+	"\n" +
+	"ExportGaps\x12#.fencetx.admin.v1.ExportGapsRequest\x1a$.fencetx.admin.v1.ExportGapsResponse0\x01\x12Z\n" +
+	"\vDiscardGaps\x12$.fencetx.admin.v1.DiscardGapsRequest\x1a%.fencetx.admin.v1.DiscardGapsResponseB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
 
 var (
 	file_fencetx_admin_v1_directory_proto_rawDescOnce sync.Once
@@ -582,31 +973,49 @@ func file_fencetx_admin_v1_directory_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_directory_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fencetx_admin_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fencetx_admin_v1_directory_proto_goTypes = []any{
 	(*DirectoryStatus)(nil),        // 0: fencetx.admin.v1.DirectoryStatus
-	(*SetAsideReplica)(nil),        // 1: fencetx.admin.v1.SetAsideReplica
-	(*DiscardRequest)(nil),         // 2: fencetx.admin.v1.DiscardRequest
-	(*DiscardResponse)(nil),        // 3: fencetx.admin.v1.DiscardResponse
-	(*ExportReplicasRequest)(nil),  // 4: fencetx.admin.v1.ExportReplicasRequest
-	(*ExportReplicasResponse)(nil), // 5: fencetx.admin.v1.ExportReplicasResponse
-	(*ExportedItem)(nil),           // 6: fencetx.admin.v1.ExportedItem
-	(*RecordKey)(nil),              // 7: fencetx.admin.v1.RecordKey
+	(*Gap)(nil),                    // 1: fencetx.admin.v1.Gap
+	(*ShardTarget)(nil),            // 2: fencetx.admin.v1.ShardTarget
+	(*ExportGapsRequest)(nil),      // 3: fencetx.admin.v1.ExportGapsRequest
+	(*ExportGapsResponse)(nil),     // 4: fencetx.admin.v1.ExportGapsResponse
+	(*DiscardGapsRequest)(nil),     // 5: fencetx.admin.v1.DiscardGapsRequest
+	(*DiscardGapsResponse)(nil),    // 6: fencetx.admin.v1.DiscardGapsResponse
+	(*SetAsideReplica)(nil),        // 7: fencetx.admin.v1.SetAsideReplica
+	(*DiscardRequest)(nil),         // 8: fencetx.admin.v1.DiscardRequest
+	(*DiscardResponse)(nil),        // 9: fencetx.admin.v1.DiscardResponse
+	(*ExportReplicasRequest)(nil),  // 10: fencetx.admin.v1.ExportReplicasRequest
+	(*ExportReplicasResponse)(nil), // 11: fencetx.admin.v1.ExportReplicasResponse
+	(*ExportedItem)(nil),           // 12: fencetx.admin.v1.ExportedItem
+	(*Target)(nil),                 // 13: fencetx.admin.v1.Target
+	(*RecordKey)(nil),              // 14: fencetx.admin.v1.RecordKey
 }
 var file_fencetx_admin_v1_directory_proto_depIdxs = []int32{
-	1, // 0: fencetx.admin.v1.DirectoryStatus.set_aside_replicas:type_name -> fencetx.admin.v1.SetAsideReplica
-	1, // 1: fencetx.admin.v1.DiscardResponse.set_aside_replicas:type_name -> fencetx.admin.v1.SetAsideReplica
-	6, // 2: fencetx.admin.v1.ExportReplicasResponse.items:type_name -> fencetx.admin.v1.ExportedItem
-	7, // 3: fencetx.admin.v1.ExportedItem.key:type_name -> fencetx.admin.v1.RecordKey
-	4, // 4: fencetx.admin.v1.DirectoryService.ExportReplicas:input_type -> fencetx.admin.v1.ExportReplicasRequest
-	2, // 5: fencetx.admin.v1.DirectoryService.Discard:input_type -> fencetx.admin.v1.DiscardRequest
-	5, // 6: fencetx.admin.v1.DirectoryService.ExportReplicas:output_type -> fencetx.admin.v1.ExportReplicasResponse
-	3, // 7: fencetx.admin.v1.DirectoryService.Discard:output_type -> fencetx.admin.v1.DiscardResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: fencetx.admin.v1.DirectoryStatus.set_aside_replicas:type_name -> fencetx.admin.v1.SetAsideReplica
+	1,  // 1: fencetx.admin.v1.DirectoryStatus.gaps:type_name -> fencetx.admin.v1.Gap
+	13, // 2: fencetx.admin.v1.ShardTarget.target:type_name -> fencetx.admin.v1.Target
+	2,  // 3: fencetx.admin.v1.ExportGapsRequest.shard_target:type_name -> fencetx.admin.v1.ShardTarget
+	12, // 4: fencetx.admin.v1.ExportGapsResponse.items:type_name -> fencetx.admin.v1.ExportedItem
+	2,  // 5: fencetx.admin.v1.DiscardGapsRequest.shard_target:type_name -> fencetx.admin.v1.ShardTarget
+	1,  // 6: fencetx.admin.v1.DiscardGapsResponse.gaps:type_name -> fencetx.admin.v1.Gap
+	7,  // 7: fencetx.admin.v1.DiscardResponse.set_aside_replicas:type_name -> fencetx.admin.v1.SetAsideReplica
+	12, // 8: fencetx.admin.v1.ExportReplicasResponse.items:type_name -> fencetx.admin.v1.ExportedItem
+	14, // 9: fencetx.admin.v1.ExportedItem.key:type_name -> fencetx.admin.v1.RecordKey
+	1,  // 10: fencetx.admin.v1.ExportedItem.gap:type_name -> fencetx.admin.v1.Gap
+	10, // 11: fencetx.admin.v1.DirectoryService.ExportReplicas:input_type -> fencetx.admin.v1.ExportReplicasRequest
+	8,  // 12: fencetx.admin.v1.DirectoryService.Discard:input_type -> fencetx.admin.v1.DiscardRequest
+	3,  // 13: fencetx.admin.v1.DirectoryService.ExportGaps:input_type -> fencetx.admin.v1.ExportGapsRequest
+	5,  // 14: fencetx.admin.v1.DirectoryService.DiscardGaps:input_type -> fencetx.admin.v1.DiscardGapsRequest
+	11, // 15: fencetx.admin.v1.DirectoryService.ExportReplicas:output_type -> fencetx.admin.v1.ExportReplicasResponse
+	9,  // 16: fencetx.admin.v1.DirectoryService.Discard:output_type -> fencetx.admin.v1.DiscardResponse
+	4,  // 17: fencetx.admin.v1.DirectoryService.ExportGaps:output_type -> fencetx.admin.v1.ExportGapsResponse
+	6,  // 18: fencetx.admin.v1.DirectoryService.DiscardGaps:output_type -> fencetx.admin.v1.DiscardGapsResponse
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_directory_proto_init() }
@@ -615,7 +1024,7 @@ func file_fencetx_admin_v1_directory_proto_init() {
 		return
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
-	file_fencetx_admin_v1_directory_proto_msgTypes[6].OneofWrappers = []any{
+	file_fencetx_admin_v1_directory_proto_msgTypes[12].OneofWrappers = []any{
 		(*ExportedItem_Value)(nil),
 		(*ExportedItem_Counter)(nil),
 		(*ExportedItem_IsDeletion)(nil),
@@ -626,7 +1035,7 @@ func file_fencetx_admin_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_directory_proto_rawDesc), len(file_fencetx_admin_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

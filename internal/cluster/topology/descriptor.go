@@ -71,6 +71,10 @@ func (d *Descriptor) HasMember(node ident.NodeID) bool {
 	return d.HasVoter(node) || slices.Contains(d.Learners, node)
 }
 
+// MayLackOldData reports that the last forced recovery continued from a damaged checkpoint or without data, so that
+// the end of the remaining log does not bound the loss.
+func (d *Descriptor) MayLackOldData() bool { return d.MinTerm != 0 && d.MinLog == LogPosition{} }
+
 // HasSoleVoter reports that a replicated group would commit with one copy. Only data of a cluster version below 8 has
 // such a descriptor, and the group waits for a forced recovery.
 func (d *Descriptor) HasSoleVoter() bool { return len(d.Voters) == 1 && len(d.Placement) > 1 }

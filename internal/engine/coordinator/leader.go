@@ -115,6 +115,7 @@ func newLeader(replica *Replica, term uint32) *Leader {
 	replica.term = term
 	env.Revocations.RevokeTerms(replica.group, term)
 	l.batcher.BeginRecord(recordTick)
+	l.logLosses()
 	if replica.closed != 0 {
 		for index := range env.Topology.Groups {
 			if group := &env.Topology.Groups[index]; group.Role == topology.RoleShard {

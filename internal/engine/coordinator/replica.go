@@ -44,6 +44,8 @@ const (
 	recordPromise
 	// recordRetainedRoot is a recordRetained whose list of aborted subtransactions was dropped. Only a checkpoint has one.
 	recordRetainedRoot
+	// recordLosses is a list of protocol.Loss, which replaces the previous one.
+	recordLosses
 )
 
 // An Outcomes message ends once it has maxMessageCommits commits, or replacements of maxMessageBytes.
@@ -69,6 +71,8 @@ type Replica struct {
 	lastCommit clock.Timestamp
 	// promised is the timestamp of the last applied recordPromise.
 	promised clock.Timestamp
+	// losses has the forced recoveries that may have lost decisions, oldest first.
+	losses []protocol.Loss
 
 	leader   *Leader
 	outcomes protocol.Outcomes
@@ -177,6 +181,8 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 		c.retained.addCommit(readRetained(kind, r))
 	case recordPromise:
 		c.promised = protocol.GetTimestamp(r)
+	case recordLosses:
+		c.losses = wire.GetList(r, protocol.ReadLoss)
 	case recordPosition:
 		c.closed, c.term, c.retained.forgotten = protocol.GetTimestamp(r), r.GetUint32(), protocol.GetTransactionID(r)
 	default:
@@ -193,6 +199,7 @@ func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	protocol.PutTransactionID(w, c.retained.forgotten)
 	w.PutByte(recordPromise)
 	protocol.PutTimestamp(w, c.promised)
+	c.putLossState(w)
 	for shard, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {
 			commit := selectForShard(*queue.Get(index).commit, ident.GroupID(shard))
@@ -246,7 +253,10 @@ func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *pro
 	index := sort.Search(queue.GetLength(), func(index int) bool { return queue.Get(index).timestamp > after })
 	if index > 0 {
 		message.From = queue.Get(index - 1).timestamp
+	} else {
+		message.Acked = c.undelivered.lastAcks[shard]
 	}
+	message.Losses, message.IsFromLeader = c.losses, c.leader != nil
 	for byteCount := 0; index < queue.GetLength(); index++ {
 		if len(message.Commits) == maxMessageCommits || byteCount >= maxMessageBytes {
 			message.Closed, message.Term = message.Commits[len(message.Commits)-1].Timestamp, 0

@@ -29,7 +29,9 @@ type undeliveredCommits struct {
 	// queues and acked are indexed by shard. A queue is in timestamp order.
 	queues []container.Queue[queuedCommit]
 	// acked is the timestamp up to which a shard has acknowledged the deferred decisions.
-	acked          []clock.Timestamp
+	acked []clock.Timestamp
+	// lastAcks is indexed by shard, and has the highest acknowledged timestamp.
+	lastAcks       []clock.Timestamp
 	deferred       container.Queue[deferredDecision]
 	deferredFields container.ByteQueue
 	reader         wire.Reader
@@ -38,6 +40,7 @@ type undeliveredCommits struct {
 func (u *undeliveredCommits) setGroupCount(groupCount int) {
 	if groupCount >= len(u.queues) {
 		u.queues, u.acked = container.Extend(u.queues, groupCount+1), container.Extend(u.acked, groupCount+1)
+		u.lastAcks = container.Extend(u.lastAcks, groupCount+1)
 	}
 }
 
@@ -74,6 +77,7 @@ func (u *undeliveredCommits) getQueues() []container.Queue[queuedCommit] {
 
 // removeAcked removes the commits for shard up to closed.
 func (u *undeliveredCommits) removeAcked(shard ident.GroupID, closed clock.Timestamp) {
+	u.lastAcks[shard] = max(u.lastAcks[shard], closed)
 	for queue := &u.queues[shard]; queue.GetLength() > 0 && queue.Get(0).timestamp <= closed; {
 		queue.Pop()
 	}

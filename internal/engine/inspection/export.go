@@ -14,6 +14,8 @@ const (
 	KindIntent = "intent"
 	// KindDecision is a commit that a coordinator still retains.
 	KindDecision = "decision"
+	// KindGap is an interval whose transactions may be partly installed.
+	KindGap = "gap"
 )
 
 // ExportedItem is one part of a replica's state.

@@ -2,12 +2,11 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
-	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -20,11 +19,9 @@ func (s *Replica) ExportState(visit func(inspection.ExportedItem) error) error {
 	}
 	err := s.convertSlotLog()
 	s.transactions.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
-		intents, decodeErr := lock.ExportIntents(append(slices.Concat(logged.getEarlierChanges()...), logged.changes...))
-		err = cmp.Or(err, decodeErr)
-		for index := 0; index < len(intents) && err == nil; index++ {
-			intents[index].Transaction = id
-			err = visit(intents[index])
+		if err == nil {
+			changes := append(slices.Concat(logged.getEarlierChanges()...), logged.changes...)
+			err = ExportIntents(visit, gap.Intent{ID: id, Changes: changes})
 		}
 	})
 	return err

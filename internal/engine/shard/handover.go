@@ -115,7 +115,7 @@ func (l *Leader) continuePredecessor() {
 func (l *Leader) announceSuccession() {
 	l.announceRoute(&protocol.RouteInfo{Leader: l.env.Self, IsAccepting: true})
 	for _, o := range l.originList {
-		o.hasGap = true
+		o.hasMissedMessage = true
 	}
 }
 

@@ -58,6 +58,8 @@ type Leader struct {
 	// cancellationBatch is the last entry that cancelled a handover. Until it is applied, a successor may continue the lease.
 	cancellationBatch uint64
 	handover          handover
+	// gapBatch is the last entry that changes Replica.gaps.
+	gapBatch uint64
 	// earliestHandover is the local time until which the leader extends the cohort members that it restored.
 	earliestHandover time.Duration
 	// isSuccessor reports that the previous term ended in a handover.
@@ -125,6 +127,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
 	l.table.IsExpired, l.table.IsBelowPendingFloor = l.isExpired, l.isBelowPendingFloor
 	l.continuePredecessor()
+	l.beginGapChecks()
 	l.beginRestoration()
 	return l
 }

@@ -36,6 +36,8 @@ const (
 	recordSlotConversion
 	// recordSlotLog is the slot log, in a checkpoint.
 	recordSlotLog
+	// recordReceived is a coordinator and a timestamp up to which its commits may be partly in the log.
+	recordReceived
 )
 
 // maxUnloggedBytes is the size at which a transaction's changes are logged unasked, and at which a recordLocks ends.

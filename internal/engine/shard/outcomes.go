@@ -6,6 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/invariant"
@@ -40,6 +41,9 @@ type origin struct {
 	// commits has those that are not completely installed, in the order of their arrival.
 	commits           container.List[*pendingCommit]
 	hasFinishedCommit bool
+	// check is nil unless the shard is comparing the logs, and lastCheck is the last comparison that it has proposed.
+	check     *gapCheck
+	lastCheck gap.Check
 
 	// unconfirmed has the prepared transactions without a release time that were asked about since closed last rose.
 	unconfirmed container.List[*transaction]
@@ -55,9 +59,9 @@ type origin struct {
 	ackTarget ident.NodeID
 	ackBatch  uint64
 	// acked is the timestamp in the last acknowledgement.
-	acked     clock.Timestamp
-	questions []protocol.Question
-	hasGap    bool
+	acked            clock.Timestamp
+	questions        []protocol.Question
+	hasMissedMessage bool
 	// unansweredSince is the local time of the first inquiry since the last Outcomes, if isUnanswered.
 	unansweredSince          time.Duration
 	isUnanswered             bool
@@ -68,6 +72,7 @@ func (l *Leader) getOrigin(coordinator ident.GroupID) *origin {
 	if l.origins[coordinator] == nil {
 		o := &origin{leader: l, coordinator: coordinator, closed: l.replica.closed[coordinator]}
 		o.cohort.release = l.replica.cohortReleases[coordinator]
+		o.lastCheck = l.replica.gaps.GetCheck(coordinator)
 		o.index, o.slotBit = len(l.originList), 1<<(len(l.originList)%slotBitCount)
 		l.coordinators, l.installed = append(l.coordinators, coordinator), append(l.installed, 0)
 		l.origins[coordinator], l.originList = o, append(l.originList, o)
@@ -113,7 +118,7 @@ func (o *origin) getClosed(term uint32) clock.Timestamp {
 
 // hasMissedCommit reports whether t has aborted: a commit timestamp is below the release time.
 func (o *origin) hasMissedCommit(t *transaction) bool {
-	return o.getClosed(t.ID.Term) >= t.getRelease()
+	return o.check == nil && o.getClosed(t.ID.Term) >= t.getRelease()
 }
 
 func (o *origin) queueQuestion(id ident.TransactionID, urgency protocol.Urgency) {
@@ -132,32 +137,64 @@ func (l *Leader) HandleOutcomes(from ident.NodeID, message *protocol.Outcomes) {
 	}
 	if message.From > o.closed {
 		// A release that follows a lost commit must not be applied, and the coordinator does not repeat it unasked.
-		o.hasGap = true
+		o.hasMissedMessage = true
 		for _, sequence := range message.Releases {
 			o.queueQuestion(ident.TransactionID{Term: message.Term, Sequence: sequence}, protocol.UrgencyIdle)
 		}
 		return
 	}
 	prefetch.Slice(o.reads.waiting)
+	o.detectGaps(message)
+	var receipt receipt
+	if len(message.Commits) > 0 {
+		receipt = o.logReceived(max(o.closed, message.Closed))
+	}
 	o.applyCommits(message.Commits)
 	if message.Closed > o.closed {
 		o.confirmTransactions()
 	}
-	o.closed, o.hasGap = max(o.closed, message.Closed), false
+	o.closed, o.hasMissedMessage = max(o.closed, message.Closed), false
 	o.updateProgress()
 	if len(message.Commits) > 0 {
-		o.logClosed()
+		o.closeReceipt(receipt)
 	}
+	o.finishGapCheck(message)
 	if len(message.Commits) > 0 || message.From != 0 {
 		o.ackTarget = from
 	}
 	o.applyReleases(message.Term, message.Releases)
-	if message.Term > o.completeTerm {
+	if message.Term > o.completeTerm && o.check == nil {
 		o.completeTerm = message.Term
 		o.updateProgress()
 		o.queueRevoked(message.Term)
 	}
 	o.handleClosed()
+}
+
+// receipt locates a recordReceived.
+type receipt struct {
+	batch  uint64
+	offset int
+}
+
+// logReceived precedes the commits up to closed, whose installation may take several entries.
+func (o *origin) logReceived(closed clock.Timestamp) receipt {
+	batcher := o.leader.batcher
+	w := batcher.BeginRecord(recordReceived)
+	logged := receipt{batch: batcher.GetOpenBatch(), offset: len(w.Data) - 1}
+	putCoordinatorTime(w, o.coordinator, closed)
+	return logged
+}
+
+// closeReceipt is logClosed after logReceived. Usually one entry has all the commits, and that record only changes its kind.
+func (o *origin) closeReceipt(logged receipt) {
+	batcher := o.leader.batcher
+	if logged.batch != batcher.GetOpenBatch() || o.commits.GetLength() > 0 {
+		o.logClosed()
+		return
+	}
+	batcher.ContinueRecords().Data[logged.offset] = recordClosed
+	o.ackBatch = logged.batch
 }
 
 func (o *origin) logClosed() {
@@ -282,7 +319,7 @@ func (o *origin) sendDueMessages() {
 	if !o.needsInquiry() || !l.inquiryThrottle.Fire(&o.inquiryTicker, elapsed, inquiryInterval) {
 		return
 	}
-	inquiry := &protocol.Inquiry{Pair: o.getPair(), ShardTerm: l.term, Closed: o.closed, HasGap: o.hasGap, Questions: o.questions}
+	inquiry := &protocol.Inquiry{Pair: o.getPair(), ShardTerm: l.term, Closed: o.closed, HasGap: o.hasMissedMessage, Questions: o.questions}
 	o.questions = nil
 	if !o.isUnanswered {
 		o.isUnanswered, o.unansweredSince = true, elapsed
@@ -302,7 +339,7 @@ func (o *origin) hasAckProgress() bool {
 }
 
 func (o *origin) needsInquiry() bool {
-	if o.hasGap || len(o.questions) > 0 || o.inDoubt.GetLength() > 0 || o.unconfirmed.GetLength() > 0 {
+	if o.hasMissedMessage || o.check != nil || len(o.questions) > 0 || o.inDoubt.GetLength() > 0 || o.unconfirmed.GetLength() > 0 {
 		return true
 	}
 	return len(o.reads.waiting) > 0 && o.leader.env.Clock.GetNow().Sub(o.reads.waiting[0].timestamp) > closedDelay

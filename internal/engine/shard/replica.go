@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/invariant"
@@ -38,7 +39,9 @@ type Replica struct {
 	transactions   loggedTransactions
 	slotLog        container.Window[byte]
 	closed         map[ident.GroupID]clock.Timestamp
+	received       map[ident.GroupID]clock.Timestamp
 	cohortReleases map[ident.GroupID]clock.Timestamp
+	gaps           gap.Ledger
 
 	// appliedTerm is that of the last entry, and succession is zero unless that entry has a recordHandover.
 	appliedTerm uint64
@@ -59,10 +62,11 @@ func (s *Replica) SetEnvironment(env *environment.Environment) { s.env = env }
 // GetGroup returns the shard's ID.
 func (s *Replica) GetGroup() ident.GroupID { return s.group }
 
-// SetGroupCount makes room for the groups of a later topology.
+// SetGroupCount follows each change of the topology, and makes room for its groups.
 func (s *Replica) SetGroupCount(groupCount int) {
 	if s.leader != nil {
 		s.leader.origins = container.Extend(s.leader.origins, groupCount+1)
+		s.leader.beginGapChecks()
 	}
 }
 
@@ -121,7 +125,8 @@ func (s *Replica) HandleRevocation(revoked revocation.Revocation) {
 // Restore implements consensus.Machine.
 func (s *Replica) Restore(state []byte, records consensus.Records) error {
 	*s = Replica{env: s.env, group: s.group, store: recordStore{checkpointed: records},
-		closed: map[ident.GroupID]clock.Timestamp{}, cohortReleases: map[ident.GroupID]clock.Timestamp{}}
+		closed: map[ident.GroupID]clock.Timestamp{}, cohortReleases: map[ident.GroupID]clock.Timestamp{},
+		received: map[ident.GroupID]clock.Timestamp{}}
 	if len(state) == 0 {
 		return nil
 	}
@@ -184,13 +189,16 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 	case recordClosed:
 		coordinator := protocol.GetGroup(r)
 		s.closed[coordinator] = protocol.GetTimestamp(r)
+	case recordReceived:
+		coordinator := protocol.GetGroup(r)
+		s.received[coordinator] = max(s.received[coordinator], protocol.GetTimestamp(r))
 	case recordCohort:
 		coordinator := protocol.GetGroup(r)
 		s.cohortReleases[coordinator] = protocol.GetTimestamp(r)
 	case recordHandover:
 		s.applyHandover(r)
 	default:
-		r.Fail()
+		s.applyGapRecord(kind, r)
 	}
 	if !r.HasMore() {
 		// The staged writes alias the entry.
@@ -218,7 +226,12 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 		}
 	}
 	putTimes(recordClosed, s.closed)
+	putTimes(recordReceived, s.received)
 	putTimes(recordCohort, s.cohortReleases)
+	if !s.gaps.IsEmpty() {
+		w.PutByte(recordGapLedger)
+		gap.PutLedger(w, &s.gaps)
+	}
 	return append(state, w.Data), s.env.Indexes.ExtendCheckpoint(s.store.beginCheckpoint(), s.store.checkpointed)
 }
 

@@ -221,13 +221,15 @@ func TestFollowerKeepsSlotOfEarlierLeader(t *testing.T) {
 
 // The open entry fills at each byte of the commit in turn, and the leader fails after that entry.
 func TestEntrySeparatesWriteFromEndOfSlot(t *testing.T) {
-	for freeBytes := range 16 {
+	const receiptBytes = 10
+	for freeBytes := range receiptBytes + 16 {
 		r := newServingReplica(t)
 		r.grantSlot(1, newIncrement(0, 1))
 		w := r.leader.batcher.BeginRecord(recordWrite)
 		w.PutString("\x00x")
 		w.PutBytes(make([]byte, 1<<20-freeBytes-len(w.Data)))
 		r.deliverCommit()
+		r.leader.proposeLease(r.leader.proposedLease)
 		r.leader.batcher.Flush()
 		if err := r.Apply(1, r.node.Proposals[0]); err != nil || len(r.node.Proposals) != 2 {
 			t.Fatalf("setup: the leader proposed %d entries, expected 2, and the first has the error %v", len(r.node.Proposals), err)

@@ -23,6 +23,7 @@ type ProcessStatus struct {
 	Timers          timerservice.Statistics
 	Phase           generation.Phase
 	SetAsideCount   int
+	GapCount        int
 }
 
 // processCollector is a prometheus.Collector that calls itself once for each scrape.
@@ -41,6 +42,7 @@ func (getStatus processCollector) Collect(metrics chan<- prometheus.Metric) {
 	s.addGauge("node_frozen", "1 while the node waits for a recovery's plan.", convertBool(status.Phase == generation.PhaseFrozen))
 	s.addGauge("node_stopped", "1 if another generation has superseded the node's.", convertBool(status.Phase == generation.PhaseStopped))
 	s.addGauge("node_set_aside_replicas", "Replicas that the node keeps until a discard.", float64(status.SetAsideCount))
+	s.addGauge("node_gaps", "Gaps of the shards that the node leads, until a discard.", float64(status.GapCount))
 	s.addCounter("log_dropped_records_total", "Log records that stderr did not accept.", status.DroppedLogCount)
 	s.addCounter("timer_fired_total", "Durable timers whose procedure has committed.", status.Timers.FiredCount)
 	s.addCounter("timer_failures_total", "Failed attempts of durable timers.", status.Timers.FailureCount)

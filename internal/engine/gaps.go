@@ -1,0 +1,31 @@
+package engine
+
+import (
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// ListGapReports returns a report for each shard that the node leads.
+func (e *Engine) ListGapReports() (reports []gap.Report) {
+	for _, executor := range e.executors {
+		executor.mutex.Lock()
+		for _, replica := range executor.shards {
+			if report, isLeader := replica.GetGapReport(); isLeader {
+				reports = append(reports, report)
+			}
+		}
+		executor.mutex.Unlock()
+	}
+	return reports
+}
+
+// DiscardGaps is shard.Replica.DiscardGaps for the node's replica of shard. ListGapReports shows the result.
+func (e *Engine) DiscardGaps(shard ident.GroupID) {
+	executor := e.findExecutor(shard)
+	executor.mutex.Lock()
+	defer executor.mutex.Unlock()
+	if m := executor.machines[shard]; m != nil && m.shard != nil && !executor.isClosed {
+		m.shard.DiscardGaps()
+		executor.wakeLoop()
+	}
+}

@@ -1,0 +1,231 @@
+package hazards
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/engine/inspection"
+	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+)
+
+// withFrequentCheckpoints makes a restart and a snapshot transfer use the checkpoint of the latest state.
+func withFrequentCheckpoints(config *harness.Config) { config.Settings.CheckpointBytes = 1 }
+
+// newCoordinatorLossScenario has coordinator A on A, B and Z.
+func newCoordinatorLossScenario(t *testing.T) *scenario {
+	return newScenario(t, withFixedPlacement, withFrequentCheckpoints, withReplicas(coordinatorA, nodeA, nodeB, nodeZ))
+}
+
+func (s *scenario) recoverWithout(nodes ...ident.NodeID) {
+	s.t.Helper()
+	for _, node := range nodes {
+		s.crashNode(node)
+	}
+	s.restoreLinks()
+	s.recoverAt(nodeP)
+}
+
+// getGapReport waits until every shard has a complete report.
+func (s *scenario) getGapReport(shard ident.GroupID) gap.Report {
+	s.t.Helper()
+	var reports map[ident.GroupID]gap.Report
+	if !s.runUntil(progressTimeout, func() bool { reports = s.cluster.GetGapReports(); return len(reports) == 3 }) {
+		s.t.Fatalf("only the reports %+v are complete", reports)
+	}
+	return reports[shard]
+}
+
+// requireGap fails unless shardID has one gap, which has causes, covers a commit of A at timestamp, and has writes.
+func (s *scenario) requireGap(shardID ident.GroupID, causes gap.Causes, timestamp clock.Timestamp, writes ...string) gap.Gap {
+	s.t.Helper()
+	report := s.getGapReport(shardID)
+	if len(report.Gaps) != 1 || report.Gaps[0].Causes != causes || !report.Gaps[0].Contains(coordinatorA, timestamp) {
+		s.t.Fatalf("shard %d has the gaps %+v, expected one with the causes %v around %d", shardID, report.Gaps, causes.ListNames(), timestamp)
+	}
+	var exported []string
+	err := shard.ExportIntents(func(item inspection.ExportedItem) error {
+		exported = append(exported, fmt.Sprintf("%s=%d", item.Key.Name, item.Value.Counter))
+		return nil
+	}, report.Intents...)
+	if err != nil || !slices.Equal(exported, writes) {
+		s.t.Fatalf("shard %d exports %v with the error %v, expected %v", shardID, exported, err, writes)
+	}
+	return report.Gaps[0]
+}
+
+func (s *scenario) requireNoGaps(shards ...ident.GroupID) {
+	s.t.Helper()
+	for _, shard := range shards {
+		if gaps := s.getGapReport(shard).Gaps; len(gaps) > 0 {
+			s.t.Fatalf("shard %d reports the gaps %+v", shard, gaps)
+		}
+	}
+}
+
+// restartShardsAfterCommit makes each shard continue from its log and its checkpoint, under a new leader.
+func (s *scenario) restartShardsAfterCommit() {
+	s.t.Helper()
+	s.runFor(stepTimeout)
+	for _, node := range s.cluster.GetNodes() {
+		if node.IsRunning() {
+			s.restartNode(node.GetID())
+		}
+	}
+	s.runFor(stepTimeout)
+}
+
+func (s *scenario) discardGaps(shards ...ident.GroupID) {
+	for _, node := range s.cluster.GetNodes() {
+		for index := 0; index < len(shards) && node.IsRunning(); index++ {
+			node.GetEngine().DiscardGaps(shards[index])
+		}
+	}
+	s.runFor(deliveryDelay)
+}
+
+// tearByLostDecision commits x and y. Shard Y does not receive the decision, and the recovered coordinator lacks it.
+func (s *scenario) tearByLostDecision() clock.Timestamp {
+	s.t.Helper()
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x, y)
+	s.partitionNode(nodeZ, nodeA, nodeB)
+	s.partitionNode(nodeY, nodeA, nodeB)
+	timestamp := writer.commitTransaction().Timestamp
+	s.runFor(deliveryDelay)
+	s.recoverWithout(nodeA, nodeB)
+	return timestamp
+}
+
+func TestLostDecisionTearsCommit(t *testing.T) {
+	s := newCoordinatorLossScenario(t)
+	earlier := s.commitWriter(x2, z).Timestamp
+	s.runFor(deliveryDelay)
+	timestamp := s.tearByLostDecision()
+	if s.requireGap(shardX, gap.LostDecisions, timestamp).From < earlier {
+		t.Fatal("the gap covers a commit that the coordinator has kept")
+	}
+	s.requireGap(shardY, gap.AbortedIntents, timestamp, "y=1")
+	s.requireNoGaps(shardZ)
+}
+
+// Shard X has no intent about which it would ask, and misses the first messages of the recovered coordinator.
+func TestIdleShardMissesLoss(t *testing.T) {
+	s := newCoordinatorLossScenario(t)
+	timestamp := s.tearByLostDecision()
+	for _, node := range s.cluster.GetNodes() {
+		if id := node.GetID(); id != nodeP && id != nodeQ && id != nodeX {
+			s.partitionNode(id, nodeP, nodeQ, nodeX)
+		}
+	}
+	s.runFor(progressTimeout)
+	if report, isComplete := s.cluster.GetGapReports()[shardX]; isComplete && len(report.Gaps) == 0 {
+		t.Fatal("shard X has a complete report without a gap")
+	}
+	s.restoreLinks()
+	s.requireGap(shardX, gap.LostDecisions, timestamp)
+}
+
+// The gaps outlast restarts and the replacement of every disk. After a discard no leader reports them again.
+func TestGapEndsWithoutDiscard(t *testing.T) {
+	s := newCoordinatorLossScenario(t)
+	timestamp := s.tearByLostDecision()
+	s.getGapReport(shardY)
+	s.wipeDisks(nodeA, nodeB)
+	s.requireCommittedValue(1, x)
+	s.requireCommittedValue(0, y)
+	s.restartShardsAfterCommit()
+	for _, node := range []ident.NodeID{nodeY, nodeP, nodeQ} {
+		s.wipeDisks(node)
+		s.runFor(progressTimeout)
+	}
+	s.requireGap(shardY, gap.AbortedIntents, timestamp, "y=1")
+	s.discardGaps(shardX, shardY)
+	s.requireNoGaps(shardX, shardY)
+	s.commitWriter(x, y)
+	s.restartShardsAfterCommit()
+	s.requireNoGaps(shardX, shardY)
+}
+
+// The recovered shard has the intent of x, and lacks its commit, which the coordinator has forgotten.
+func TestShardLosesAcknowledgedCommit(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withFrequentCheckpoints, withReplicas(shardX, lossMembers...))
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x, y)
+	s.runFor(deliveryDelay)
+	s.partitionNode(nodeZ, nodeX, nodeY)
+	timestamp := writer.commitTransaction().Timestamp
+	s.runFor(stepTimeout)
+	s.commitWriter(y)
+	s.runFor(stepTimeout)
+	s.recoverWithout(nodeX, nodeY)
+	s.requireGap(shardX, gap.LostCommits|gap.AbortedIntents, timestamp, "x=1")
+	s.requireNoGaps(shardY, shardZ)
+	s.requireCommittedValue(0, x)
+	s.wipeDisks(nodeX, nodeY)
+	s.discardGaps(shardX)
+	s.restartShardsAfterCommit()
+	s.restartNode(nodeA)
+	s.runFor(stepTimeout)
+	s.requireNoGaps(shardX)
+}
+
+// The recovered shard lacks the write of x, and receives the commit. It may have the transaction's earlier writes.
+func TestCommitFindsNoIntent(t *testing.T) {
+	for name, keptRecords := range map[string][]record{"no intent": {y}, "incomplete intent": {y, x2}} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			writer := s.beginRoot(nodeA)
+			writer.writeRecords(1, keptRecords...)
+			s.runFor(deliveryDelay)
+			s.partitionNode(nodeZ, nodeX, nodeY)
+			writer.writeRecords(1, x)
+			s.partitionNode(nodeX, nodeA)
+			timestamp := writer.commitTransaction().Timestamp
+			s.recoverWithout(nodeX, nodeY)
+			s.requireGap(shardX, gap.LostIntents, timestamp)
+			s.requireNoGaps(shardY, shardZ)
+			s.requireCommittedValue(0, x)
+			s.requireCommittedValue(1, keptRecords...)
+		})
+	}
+}
+
+// Each fault aborts an open intent, and leaves a commit undelivered. None can lose an entry.
+func TestLosslessFaultReportsGap(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"failover": func(s *scenario) { s.crashNode(nodeA); s.crashNode(nodeX); s.restoreLinks() },
+		"restart":  func(s *scenario) { s.restoreLinks(); s.restartNodes(nodeA, nodeX, nodeY, nodeP, nodeQ) },
+		"recovery": func(s *scenario) { s.recoverWithout(nodeA, nodeX) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withFixedPlacement)
+			s.commitWriter(x, y)
+			s.runFor(time.Second)
+			s.beginRoot(nodeA).writeRecords(2, x2)
+			writer := s.beginRoot(nodeA)
+			writer.writeRecords(2, x, y)
+			s.partitionNode(nodeX, nodeA)
+			writer.commitTransaction()
+			injectFault(s)
+			s.requireCommittedValue(2, x, y)
+			s.requireCommittedValue(0, x2)
+			s.requireNoGaps(shardX, shardY, shardZ)
+		})
+	}
+}
+
+// The recovery may lose commits of coordinator A and of shard X, and Z has them all.
+func TestCompleteSurvivorReportsGap(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorA, nodeA, nodeX, nodeZ), withReplicas(shardX, nodeX, nodeA, nodeZ))
+	s.commitWriter(x, y)
+	s.runFor(evidenceDelay)
+	s.recoverWithout(nodeA, nodeX)
+	s.commitWriter(x, y)
+	s.requireNoGaps(shardX, shardY, shardZ)
+}
