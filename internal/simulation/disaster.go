@@ -35,6 +35,7 @@ func (s *simulation) checkNoAlarm() {
 		if node.IsStopped() {
 			continue
 		}
+		s.checkNoFalseGap(node)
 		status := node.GetEngine().GetStatus()
 		for _, group := range status.Groups {
 			if loss := status.Progress[group.Group].Loss; loss.Witness != 0 && !s.faults.hasLostQuorum[group.Group] {
@@ -60,12 +61,14 @@ func (s *simulation) runDisaster() {
 	if len(failedNodes) == 2 && w.drawBool(0.7) {
 		s.runEvent(func() { endOutage = s.faults.startOutage(s.cluster.GetNode(voters[2])) })
 	}
+	s.startAtomicWriters()
 	s.writeDurableCounters(1)
 	s.cluster.RunFor(evidenceDelay)
 
 	hasSurvivor := s.findSurvivingGroups(failedNodes)
 	s.runEvent(func() { s.replaceDisks(failedNodes, disks) })
 	s.runEvent(endOutage)
+	w.atomicWriters.isStopped = true
 	s.readDurableCounters(1, false, nil)
 	s.runEvent(func() { s.updateClusterFiles(failedNodes) })
 	lossyGroups := s.recoverCluster()
@@ -74,6 +77,7 @@ func (s *simulation) runDisaster() {
 	s.rejoinLostNodes(nil)
 	s.startCluster()
 	s.readDurableCounters(2, true, nil)
+	s.checkPartialWrites()
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
 		s.faults.counts["recovery_without_loss"]++
 	}

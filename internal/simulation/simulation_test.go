@@ -80,7 +80,7 @@ func listMissingEvents(totals *Statistics) []string {
 		hasEvent[kind.name] = totals.Faults[kind.name] > 0
 	}
 	for _, name := range []string{"restart_after_replacement", "restore", "two_lost_disks", "three_lost_disks", "forced_recovery", "recovery_without_loss",
-		"recovery_under_load", "missed_rounds"} {
+		"recovery_under_load", "partial_transaction", "missed_rounds"} {
 		hasEvent[name] = totals.Faults[name] > 0
 	}
 	maps.DeleteFunc(hasEvent, func(_ string, exists bool) bool { return exists })

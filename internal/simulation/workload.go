@@ -94,6 +94,7 @@ func drawWorkloadConfig(g generator) workloadConfig {
 
 // workload runs clients and procedures and records their history.
 type workload struct {
+	atomicWriters atomicWriters
 	generator
 	scripts  []script
 	config   *workloadConfig

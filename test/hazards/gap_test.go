@@ -104,7 +104,9 @@ func (s *scenario) tearByLostDecision() clock.Timestamp {
 
 func TestLostDecisionTearsCommit(t *testing.T) {
 	s := newCoordinatorLossScenario(t)
-	earlier := s.commitWriter(x2, z).Timestamp
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x2, z)
+	earlier := writer.commitTransaction().Timestamp
 	s.runFor(deliveryDelay)
 	timestamp := s.tearByLostDecision()
 	if s.requireGap(shardX, gap.LostDecisions, timestamp).From < earlier {

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
+)
+
+const (
+	atomicWriterCount = 6
+	// maxAtomicReadCount bounds the counters that one transaction of the check reads.
+	maxAtomicReadCount = 16
+)
+
+// atomicWrite is a transaction that sets a counter of its own to 1 at each of several shards.
+type atomicWrite struct {
+	id     ident.TransactionID
+	shards []ident.GroupID
+	// installedCount is the number of shards that have the counter after the recovery.
+	installedCount int
+}
+
+func (a *atomicWrite) getName() string { return fmt.Sprint("atomic/", a.id) }
+
+// atomicWriters run during a disaster, so that its recovery can leave transactions partly installed.
+type atomicWriters struct {
+	writes    []*atomicWrite
+	tasks     []*harness.ClientTask
+	isStopped bool
+}
+
+func (s *simulation) startAtomicWriters() {
+	w := s.workload
+	for range atomicWriterCount {
+		w.atomicWriters.tasks = append(w.atomicWriters.tasks, s.cluster.Spawn(func() {
+			for !w.atomicWriters.isStopped {
+				shards := slices.Clone(s.faults.topology.GetShards(""))
+				w.Shuffle(len(shards), func(left, right int) { shards[left], shards[right] = shards[right], shards[left] })
+				w.tryRequest(w.newAtomicWrite(shards[:min(len(shards), w.drawInt(2, 3))]))
+			}
+		}))
+	}
+}
+
+func (w *workload) newAtomicWrite(shards []ident.GroupID) protocol.Request {
+	return w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
+		write := &atomicWrite{id: a.GetTransactionID(), shards: shards}
+		w.atomicWriters.writes = append(w.atomicWriters.writes, write)
+		return writeCounters(a, shards, write.getName(), 1)
+	})
+}
+
+// checkPartialWrites fails unless each partly installed transaction lies in a gap that one of its shards reports.
+func (s *simulation) checkPartialWrites() {
+	writers := &s.workload.atomicWriters
+	for _, task := range writers.tasks {
+		s.waitUntil("the end of an atomic writer", task.IsDone)
+	}
+	s.runAtShards("the read of the atomic writes", s.countInstalledWrites)
+	var reports map[ident.GroupID]gap.Report
+	s.waitUntil("the gap reports", func() bool {
+		reports = s.cluster.GetGapReports()
+		return len(reports) == len(s.faults.topology.GetShards(""))
+	})
+	for _, write := range writers.writes {
+		if write.installedCount == 0 || write.installedCount == len(write.shards) {
+			continue
+		}
+		s.faults.counts["partial_transaction"]++
+		timestamp := clock.Timestamp(s.workload.transactionByID[write.id].LoggedTimestamp)
+		containsWrite := func(g gap.Gap) bool { return g.Contains(write.id.Coordinator, timestamp) }
+		isReportedAt := func(shard ident.GroupID) bool { return slices.ContainsFunc(reports[shard].Gaps, containsWrite) }
+		if !slices.ContainsFunc(write.shards, isReportedAt) {
+			s.cluster.Failf("transaction %s with timestamp %d is installed on %d of the shards %v, and lies in no gap",
+				write.id, timestamp, write.installedCount, write.shards)
+		}
+	}
+}
+
+func (s *simulation) countInstalledWrites(shard ident.GroupID) {
+	w := s.workload
+	writes := slices.DeleteFunc(slices.Clone(w.atomicWriters.writes), func(write *atomicWrite) bool {
+		return !slices.Contains(write.shards, shard)
+	})
+	for chunk := range slices.Chunk(writes, maxAtomicReadCount) {
+		counters := make([]int64, len(chunk))
+		w.repeatRequest(w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
+			for index, write := range chunk {
+				counter, err := readCounter(a, shard, write.getName())
+				if err != nil {
+					return err
+				}
+				counters[index] = counter
+			}
+			return nil
+		}))
+		for index, write := range chunk {
+			write.installedCount += int(counters[index])
+		}
+	}
+}
+
+// checkNoFalseGap fails if node reports a gap between groups of which no recovery could lose a commit.
+func (s *simulation) checkNoFalseGap(node *harness.Node) {
+	layout := node.GetEngine().GetTopology()
+	for _, report := range node.GetEngine().ListGapReports() {
+		for _, g := range report.Gaps {
+			if layout.GetGroup(report.Shard).Descriptor.MinTerm == 0 && layout.GetGroup(g.Coordinator).Descriptor.MinTerm == 0 {
+				s.cluster.Failf("false alarm: shard %d reports the gap %+v", report.Shard, g)
+			}
+		}
+	}
+}
