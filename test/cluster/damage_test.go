@@ -136,6 +136,7 @@ func TestGroupWithoutAnIntactReplicaWaitsForTheOperator(t *testing.T) {
 	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "records of any age")
 	c.waitForStatusText(0, "has set aside a replica of site-02/shard-1")
 	c.discardData(0, 1, 2)
+	c.discardGaps(0)
 	c.waitUntilHealthy(0)
 	c.waitForDigests()
 }

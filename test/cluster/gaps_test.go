@@ -1,8 +1,10 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +12,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/galloway-freight/fencetx"
-	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
@@ -21,8 +22,7 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 4, Tuning: frequentCheckpoints})
 	url, ctx, path := c.Nodes[3].URL, newWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
-	stdout, _ := runCommand(t, 0, "discard", "--gaps", "--url", url)
-	checkContains(t, stdout, "no gaps")
+	c.repeatCommand("discard", "--gaps", "--url", url)
 	beginWrite := func(index int, name string, sites ...string) *fencetx.Session {
 		session, err := c.dialNode(index).Begin(ctx)
 		checkNoError(t, err)
@@ -31,7 +31,7 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 		}
 		return session
 	}
-	result, err := beginWrite(3, "example/partial", "site-02", "site-04").Commit(ctx)
+	timestamp, err := beginWrite(3, "example/partial", "site-02", "site-04").Commit(ctx)
 	checkNoError(t, err)
 	beginWrite(1, "example/open", "site-04")
 	c.killNodes(1)
@@ -39,26 +39,41 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	const emptyGroups = "site-02/shard-1,site-02/coordinator-1"
 	c.waitForStatusText(3, "--accept-empty "+emptyGroups)
 	runCommand(t, 0, "recover", "--accept-loss", "--accept-empty", emptyGroups, "--url", url)
-	c.waitForGapChecks(3)
+	c.repeatCommand("export-gaps", path+".first", "--url", url)
 
 	c.killNodes(0, 1, 2, 3)
 	c.restartNodes(0, 1, 2, 3)
-	c.waitForGapChecks(3)
-	stdout, _ = runCommand(t, 1, "status", "--check", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1 may have partial transactions", "fencetx export-gaps")
-	if gaps := c.getStatusAsJSON(3).Gaps; !slices.ContainsFunc(gaps, func(g *adminv1.Gap) bool {
-		timestamp := int64(result.Timestamp)
-		return g.Shard == "site-02/shard-1" && g.FromTimestamp < timestamp && timestamp <= g.ToTimestamp
-	}) {
-		t.Errorf("no gap of %v has the partial transaction's timestamp %d", gaps, result.Timestamp)
-	}
-	_, stderr := runCommand(t, 1, "discard", "--gaps", "--url", url)
-	checkContains(t, stderr, "nothing was deleted")
-	runCommand(t, 0, "export-gaps", path, "--url", c.Nodes[0].URL)
+	waitUntil(t, waitTimeout, func() error { return c.checkReportedGap(int64(timestamp)) })
+	runCommand(t, 1, "status", "--check", "--url", url)
+	waitUntil(t, waitTimeout, func() error {
+		output, err := newCommand(t, ctx, "discard", "--gaps", "--url", url).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "nothing was deleted") {
+			return fmt.Errorf("discard without --accept-loss has the error %v and the output %s", err, output)
+		}
+		return nil
+	})
+	c.repeatCommand("export-gaps", path, "--url", c.Nodes[0].URL)
 	checkExportedGaps(t, path)
 
-	runCommand(t, 0, "discard", "--gaps", "--accept-loss", "--url", c.Nodes[0].URL)
+	c.discardGaps(0)
 	c.waitUntilHealthy(3)
+}
+
+// checkReportedGap fails unless the status and a metric report a gap of site-02 that has timestamp.
+func (c *testCluster) checkReportedGap(timestamp int64) error {
+	status := c.getStatusAsJSON(3)
+	isListed := slices.ContainsFunc(status.Gaps, func(g *adminv1.Gap) bool {
+		return g.Shard == "site-02/shard-1" && g.FromTimestamp < timestamp && timestamp <= g.ToTimestamp
+	})
+	isDescribed := strings.Contains(strings.Join(status.DataProblems, "\n"), "site-02/shard-1 may have partial transactions")
+	isCounted := false
+	for _, node := range c.Nodes {
+		isCounted = isCounted || regexp.MustCompile(`\nfencetx_node_gaps [1-9]`).MatchString(readPage(c.t, node.URL+"/metrics"))
+	}
+	if !isListed || !isDescribed || !isCounted || status.IsHealthy {
+		return fmt.Errorf("timestamp %d: gaps %v, problems %q, in a metric: %t", timestamp, status.Gaps, status.DataProblems, isCounted)
+	}
+	return nil
 }
 
 func checkExportedGaps(t *testing.T, path string) {
@@ -77,11 +92,18 @@ func checkExportedGaps(t *testing.T, path string) {
 	}
 }
 
-// waitForGapChecks waits until every shard has a leader that has finished its search for gaps.
-func (c *testCluster) waitForGapChecks(index int) {
+// repeatCommand runs a command until it succeeds. Those on gaps fail while a shard searches for some or changes its leader.
+func (c *testCluster) repeatCommand(arguments ...string) {
 	c.t.Helper()
 	waitUntil(c.t, waitTimeout, func() error {
-		_, err := admin.NewClient(c.Nodes[index].URL).DiscardGaps(newWaitContext(c.t), &adminv1.DiscardGapsRequest{})
-		return err
+		if output, err := newCommand(c.t, newWaitContext(c.t), arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("fencetx %q: %w: %s", arguments, err, output)
+		}
+		return nil
 	})
+}
+
+func (c *testCluster) discardGaps(index int) {
+	c.t.Helper()
+	c.repeatCommand("discard", "--gaps", "--accept-loss", "--url", c.Nodes[index].URL)
 }

@@ -111,6 +111,7 @@ func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 	}
 	runCommand(t, 0, "recover", "--accept-loss", "--lost", c.formatNames(2, 3), "--url", c.Nodes[0].URL)
 	c.discardData(2, 3, 0, 1)
+	c.discardGaps(0)
 	c.waitUntilHealthy(0)
 	c.checkInventory(2, committed)
 }

@@ -115,6 +115,7 @@ func (c *cluster) discardReplicas(index int, prefix string) {
 		for index := range c.nodes {
 			c.runCommand(index, "discard", "--accept-loss")
 		}
+		c.runCommand(0, "discard", "--gaps", "--accept-loss")
 		if code, output := c.runCommand(0, "status", "--check"); code != 0 {
 			return errors.New(output)
 		}
