@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -16,11 +17,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
-// The groups of site-02 lose all their disks. One transaction has committed there and at site-04, and another of that
-// site's coordinator has an intent at site-04.
+// The groups of site-02 lose all their disks. One transaction has committed there and at site-04, and a booking of that
+// site's coordinator has an intent at site-04 while it waits for a lock at site-03.
 func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{SiteCount: 4, Tuning: frequentCheckpoints})
+	c := startCluster(t, devcluster.Options{SiteCount: 4, Deadline: longDeadline, Tuning: devcluster.StableLeaderTuning})
 	url, ctx, path := c.Nodes[3].URL, newWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
 	c.repeatCommand("discard", "--gaps", "--url", url)
 	beginWrite := func(index int, name string, sites ...string) *fencetx.Session {
@@ -33,8 +34,16 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	}
 	timestamp, err := beginWrite(3, "example/partial", "site-02", "site-04").Commit(ctx)
 	checkNoError(t, err)
-	beginWrite(1, "example/open", "site-04")
-	c.killNodes(1)
+	beginWrite(3, "v/ample", "site-03")
+	var request sync.WaitGroup
+	request.Go(func() {
+		// The request fails when its node is killed.
+		_, _ = callMethod(c.Nodes[1].URL, "Book", booking{id: "open", voyage: "ample", sites: []string{"site-04", "site-03"}}.newRequest())
+	})
+	c.waitForWaiter(fencetx.Key{Site: "site-03", Name: "v/ample"})
+	c.waitForDurableLogs()
+	c.killNodes(0, 2, 1)
+	request.Wait()
 	c.wipeNodes(0, 1, 2)
 	const emptyGroups = "site-02/shard-1,site-02/coordinator-1"
 	c.waitForStatusText(3, "--accept-empty "+emptyGroups)
@@ -85,10 +94,10 @@ func checkExportedGaps(t *testing.T, path string) {
 		item := &adminv1.ExportedItem{}
 		checkNoError(t, protojson.Unmarshal([]byte(line), item))
 		hasGap = hasGap || item.Group == "site-04/shard-1" && slices.Contains(item.Gap.GetCauses(), "aborted_intents")
-		hasWrite = hasWrite || item.Key.GetName() == "example/open" && item.GetCounter() == 7
+		hasWrite = hasWrite || item.Group == "site-04/shard-1" && item.Key.GetName() == "v/ample" && item.Delta == -1
 	}
 	if !hasGap || !hasWrite {
-		t.Errorf("the export lacks the aborted write of example/open or its gap:\n%s", content)
+		t.Errorf("the export lacks the aborted write of v/ample or its gap:\n%s", content)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -198,6 +199,21 @@ func TestCommitFindsNoIntent(t *testing.T) {
 	}
 }
 
+// A session votes only at its commit, so the recovered shard has a write that is not prepared when the commit arrives.
+func TestCommitFindsNoVote(t *testing.T) {
+	s := newLossScenario(t)
+	root := s.beginSession("")
+	for _, r := range []record{x, y} {
+		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: root, Shard: r.shard, Operation: r.newPut(1)})
+	}
+	s.runFor(deliveryDelay)
+	s.partitionNode(nodeZ, nodeX, nodeY)
+	timestamp := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: root}).Timestamp
+	s.recoverWithout(nodeX, nodeY)
+	s.requireGap(shardX, gap.LostIntents, timestamp)
+	s.requireCommittedValue(1, y)
+}
+
 // Each fault aborts an open intent, and leaves a commit undelivered. None can lose an entry.
 func TestLosslessFaultReportsGap(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario){
@@ -225,7 +241,9 @@ func TestLosslessFaultReportsGap(t *testing.T) {
 // The recovery may lose commits of coordinator A and of shard X, and Z has them all.
 func TestCompleteSurvivorReportsGap(t *testing.T) {
 	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorA, nodeA, nodeX, nodeZ), withReplicas(shardX, nodeX, nodeA, nodeZ))
-	s.commitWriter(x, y)
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x, y)
+	writer.commitTransaction()
 	s.runFor(evidenceDelay)
 	s.recoverWithout(nodeA, nodeX)
 	s.commitWriter(x, y)

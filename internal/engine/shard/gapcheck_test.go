@@ -6,9 +6,11 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // recoveredTerm is the MinTerm of a group after a forced recovery.
@@ -161,5 +163,16 @@ func TestCommitOfRecoveredGenerationMakesNoGap(t *testing.T) {
 		Commits: []protocol.Commit{{Term: 2, Sequence: 1, Timestamp: r.node.Clock.Tick()}}})
 	if report, _ := r.GetGapReport(); !report.IsComplete || len(report.Gaps) > 0 {
 		t.Fatalf("the report is %+v, expected a complete one without gaps", report)
+	}
+}
+
+func TestIdleShardInquiresAfterLoss(t *testing.T) {
+	r, _ := commitWrite(t)
+	r.recoverGroup(testID.Coordinator, topology.LogPosition{Index: 1})
+	r.node.TakeLoopback()
+	r.node.AdvanceClock(inquiryInterval)
+	r.commitProposals()
+	if _, kind, _ := link.GetMessage(&wire.Reader{Data: r.node.TakeLoopback()}); kind != protocol.MessageInquiry {
+		t.Fatalf("the leader sent a message of kind %d, expected an inquiry", kind)
 	}
 }
