@@ -24,24 +24,22 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	c := startCluster(t, devcluster.Options{SiteCount: 4, Deadline: longDeadline, Tuning: devcluster.StableLeaderTuning})
 	url, ctx, path := c.Nodes[3].URL, newWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
 	c.repeatCommand("discard", "--gaps", "--url", url)
-	beginWrite := func(index int, name string, sites ...string) *fencetx.Session {
-		session, err := c.dialNode(index).Begin(ctx)
-		checkNoError(t, err)
-		for _, site := range sites {
-			checkNoError(t, session.PutCounter(ctx, fencetx.Key{Site: site, Name: name}, 7))
-		}
-		return session
-	}
-	timestamp, err := beginWrite(3, "example/partial", "site-02", "site-04").Commit(ctx)
+	session, err := c.dialNode(3).Begin(ctx)
 	checkNoError(t, err)
-	beginWrite(3, "v/ample", "site-03")
+	for _, site := range []string{"site-02", "site-04"} {
+		checkNoError(t, session.PutCounter(ctx, fencetx.Key{Site: site, Name: "example/partial"}, 7))
+	}
+	timestamp, err := session.Commit(ctx)
+	checkNoError(t, err)
+	callUntilAnswered(t, url, "Hold", booking{id: "held", voyage: "ample", sites: []string{"site-03"}, window: 480}.newRequest())
+	waiting := booking{id: "waiting", voyage: "ample", sites: []string{"site-03", "site-04"}, window: 480}
 	var request sync.WaitGroup
 	request.Go(func() {
 		// The request fails when its node is killed.
-		_, _ = callMethod(c.Nodes[1].URL, "Book", booking{id: "open", voyage: "ample", sites: []string{"site-04", "site-03"}}.newRequest())
+		_, _ = callMethod(c.Nodes[1].URL, "Book", waiting.newRequest())
 	})
-	c.waitForWaiter(fencetx.Key{Site: "site-03", Name: "v/ample"})
-	c.waitForDurableLogs()
+	c.waitForWaiter(fencetx.Key{Site: "site-03", Name: "w/B1/480"})
+	c.waitForEqualLogs()
 	c.killNodes(0, 2, 1)
 	request.Wait()
 	c.wipeNodes(0, 1, 2)
