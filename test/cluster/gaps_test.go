@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,39 +18,49 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 )
 
-// The groups of site-02 lose all their disks. One transaction has committed there and at site-04, and a booking of that
-// site's coordinator has an intent at site-04 while it waits for a lock at site-03.
+// The groups of site-02 lose all their disks. One transaction has committed there and at site-05. Another, of that
+// site's coordinator, has an intent at site-05 while it waits for the vote of site-03.
 func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{SiteCount: 4, Deadline: longDeadline, Tuning: devcluster.StableLeaderTuning})
-	url, ctx, path := c.Nodes[3].URL, newWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
+	c := startCluster(t, devcluster.Options{SiteCount: 5, Deadline: longDeadline})
+	url, ctx, path := c.Nodes[4].URL, newWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
 	c.repeatCommand("discard", "--gaps", "--url", url)
-	session, err := c.dialNode(3).Begin(ctx)
-	checkNoError(t, err)
-	for _, site := range []string{"site-02", "site-04"} {
-		checkNoError(t, session.PutCounter(ctx, fencetx.Key{Site: site, Name: "example/partial"}, 7))
+	beginWrite := func(index int, name string, sites ...string) *fencetx.Session {
+		session, err := c.dialNode(index).Begin(ctx)
+		checkNoError(t, err)
+		for _, site := range sites {
+			checkNoError(t, session.PutCounter(ctx, fencetx.Key{Site: site, Name: name}, 7))
+		}
+		return session
 	}
-	timestamp, err := session.Commit(ctx)
+	timestamp, err := beginWrite(4, "example/partial", "site-02", "site-05").Commit(ctx)
 	checkNoError(t, err)
-	callUntilAnswered(t, url, "Hold", booking{id: "held", voyage: "ample", sites: []string{"site-03"}, window: 480}.newRequest())
-	waiting := booking{id: "waiting", voyage: "ample", sites: []string{"site-03", "site-04"}, window: 480}
-	var request sync.WaitGroup
-	request.Go(func() {
-		// The request fails when its node is killed.
-		_, _ = callMethod(c.Nodes[1].URL, "Book", waiting.newRequest())
+	undecided := beginWrite(1, "example/undecided", "site-03", "site-05")
+	c.killNodes(2, 3)
+	commitContext, cancelCommit := context.WithCancel(ctx)
+	var commit sync.WaitGroup
+	commit.Go(func() { _, _ = undecided.Commit(commitContext) }) // The coordinator is lost before it can answer.
+	waitUntil(t, waitTimeout, func() error {
+		if locks, _ := runCommand(t, 0, "locks", "site-05", "example/undecided", "--json", "--url", url); !strings.Contains(locks, `"prepared"`) {
+			return fmt.Errorf("the write is not prepared: %s", locks)
+		}
+		return nil
 	})
-	c.waitForWaiter(fencetx.Key{Site: "site-03", Name: "w/B1/480"})
-	c.waitForEqualLogs()
-	c.killNodes(0, 2, 1)
-	request.Wait()
+	// This commit follows the vote in the log of site-05.
+	_, err = beginWrite(4, "example/later", "site-05").Commit(ctx)
+	checkNoError(t, err)
+	c.killNodes(0, 1)
+	cancelCommit()
+	commit.Wait()
+	checkNoError(t, c.Restart(3))
 	c.wipeNodes(0, 1, 2)
 	const emptyGroups = "site-02/shard-1,site-02/coordinator-1"
-	c.waitForStatusText(3, "--accept-empty "+emptyGroups)
+	c.waitForStatusText(4, "--accept-empty "+emptyGroups)
 	runCommand(t, 0, "recover", "--accept-loss", "--accept-empty", emptyGroups, "--url", url)
 	c.repeatCommand("export-gaps", path+".first", "--url", url)
 
-	c.killNodes(0, 1, 2, 3)
-	c.restartNodes(0, 1, 2, 3)
+	c.killNodes(0, 1, 2, 3, 4)
+	c.restartNodes(0, 1, 2, 3, 4)
 	waitUntil(t, waitTimeout, func() error { return c.checkReportedGap(int64(timestamp)) })
 	runCommand(t, 1, "status", "--check", "--url", url)
 	waitUntil(t, waitTimeout, func() error {
@@ -91,11 +102,11 @@ func checkExportedGaps(t *testing.T, path string) {
 	for line := range strings.Lines(string(content)) {
 		item := &adminv1.ExportedItem{}
 		checkNoError(t, protojson.Unmarshal([]byte(line), item))
-		hasGap = hasGap || item.Group == "site-04/shard-1" && slices.Contains(item.Gap.GetCauses(), "aborted_intents")
-		hasWrite = hasWrite || item.Group == "site-04/shard-1" && item.Key.GetName() == "v/ample" && item.Delta == -1
+		hasGap = hasGap || item.Group == "site-05/shard-1" && slices.Contains(item.Gap.GetCauses(), "aborted_intents")
+		hasWrite = hasWrite || item.Key.GetName() == "example/undecided" && item.GetCounter() == 7
 	}
 	if !hasGap || !hasWrite {
-		t.Errorf("the export lacks the aborted write of v/ample or its gap:\n%s", content)
+		t.Errorf("the export lacks the aborted write of example/undecided or its gap:\n%s", content)
 	}
 }
 
