@@ -23,4 +23,5 @@ The Go client of 412e638 accepts only a token of 16 bytes, and one undecodable r
 | A field after the response | Responses are concatenated, so an earlier client reads it as the next one. |
 | In a response, the unused field `Result` (chosen) | An earlier client drops the generation, and its handle is then like any from before the upgrade. No code tells the clients apart. |
 
+A program built from 412e638 began, nested, committed and aborted sessions against three real nodes of this release.
 An earlier Go client still refuses the longer text of a handle that another program has passed to it.

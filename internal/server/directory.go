@@ -84,7 +84,9 @@ func (s *Server) discardData(ctx context.Context, acceptsLoss bool) (*adminv1.Di
 	}
 	if response.EmptiesDirectory {
 		err = errors.Join(err, recovery.CheckDiscard(s.GetTopology(), s.config.ID, state,
-			func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer { return s.broadcastRecoveryStep(ctx, nodes, step) }))
+			func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+				return s.broadcastRecoveryStep(ctx, nodes, step)
+			}))
 	}
 	if err != nil || !acceptsLoss {
 		return response, err
