@@ -14,6 +14,7 @@ the choice.
 - [The baseline](baseline.md)
 - [When to send, propose and sync](batching.md)
 - [The benchmark's generator, ledger and scenario measurements](benchmark-generator.md)
+- [A group starts only in directories that a command names](blank-replicas-and-creators.md)
 - [Bounded work](bounded-work.md)
 - [Reuse of frame and entry buffers](buffer-reuse.md)
 - [Bulk data on slow links](bulk-data.md)

@@ -1,11 +1,17 @@
 package consensus
 
+import "github.com/galloway-freight/fencetx/internal/storage"
+
 // A replica that starts without entries may replace one that had acknowledged some, unless the command that created
 // the group has named this data directory. Such a replica is blank until it has recovered. Each of its log records says
 // so, because a restart must not take a partial copy for the whole log. A quorum of blank voters stops its group.
 
 // blankState is part of a replica.
-type blankState struct{ isBlank bool }
+type blankState struct {
+	isBlank bool
+	// blankPosition is the first record that the blank replica has written since its start, or 0.
+	blankPosition storage.Position
+}
 
 // loadBlankState requires that the log and the checkpoint are loaded.
 func (g *group) loadBlankState() {
@@ -36,10 +42,15 @@ func (h *Host) isCreator(e *directoryEntry) bool {
 	return e.descriptor.Epoch == 0 && e.descriptor.HasVoter(h.config.Self) && h.config.GetCreation(e.id) != CreatedElsewhere
 }
 
-// isBlankStateDurable is false while a restart would find no record of a blank replica.
-func (g *group) isBlankStateDurable() bool {
-	return !g.isBlank || g.firstPosition <= g.host.wal.durablePosition
+// saveBlankState precedes the start of Raft, after which a snapshot or a checkpoint may reach the disk before the log.
+func (g *group) saveBlankState() {
+	if g.isBlank && g.blankPosition == 0 {
+		g.writeRecord(nil)
+		g.blankPosition = g.lastPosition
+	}
 }
+
+func (g *group) isBlankStateDurable() bool { return g.blankPosition <= g.host.wal.durablePosition }
 
 // mayLackEntries reports that the replica knows that it may have lost entries which it had acknowledged.
 func (g *group) mayLackEntries() bool { return g.isBlank || g.isLogDamaged() }

@@ -9,16 +9,21 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
-func TestBlankVotersFollowOldLeader(t *testing.T) {
-	c := newSettledCluster(t, rareCheckpoints)
-	c.restartNode(2, memdisk.New())
-	c.restartNode(3, memdisk.New())
-	c.runFor(5 * time.Second)
-	for _, id := range []ident.NodeID{2, 3} {
-		requireEqual(t, "last index", c.getStatus(id).LastIndex, 0)
-		requireEqual(t, "the replica reports a blank quorum", c.getStatus(id).HasBlankQuorum, true)
+func TestBlankVotersCopyUnprovenLog(t *testing.T) {
+	for _, isLeaderRestarted := range []bool{false, true} {
+		c := newSettledCluster(t, rareCheckpoints)
+		if isLeaderRestarted {
+			c.restartNode(1, nil)
+		}
+		c.restartNode(2, memdisk.New())
+		c.restartNode(3, memdisk.New())
+		c.runFor(5 * time.Second)
+		for _, id := range []ident.NodeID{2, 3} {
+			requireEqual(t, "last index", c.getStatus(id).LastIndex, 0)
+			requireEqual(t, "the replica reports a blank quorum", c.getStatus(id).HasBlankQuorum, true)
+		}
+		requireEqual(t, "leader", c.getStatus(1).Leader, 0)
 	}
-	requireEqual(t, "leader", c.getStatus(1).Leader, 0)
 }
 
 func TestBlankAndDamagedVotersElect(t *testing.T) {
@@ -52,20 +57,19 @@ func TestRecoveredReplicaStaysBlank(t *testing.T) {
 	requireEqual(t, "the replica may lack entries", c.getStatus(2).MayLackEntries, false)
 }
 
-// The leader is sending a snapshot when node 2 starts, and the log of node 2 stalls before its first record of the group.
+// The log of node 2 stalls before its first record of the group, while the leader compacts its own.
 func TestSnapshotPrecedesBlankRecord(t *testing.T) {
 	c := newSettledCluster(t, smallLimits)
-	c.crashNode(2)
-	c.commitProposals(1, 500)
 	c.restartNode(2, memdisk.New())
 	node := c.getNode(2)
-	for g := node.host.groupsByID[1]; !g.hasRequiredReports(); {
+	for g := node.host.groupsByID[1]; g.lastPosition == 0; {
 		c.runFor(stepDuration)
-		node.isLogStalled = g.isVectorDurable()
 	}
+	node.isLogStalled = true
+	c.commitProposals(1, 500)
 	c.runFor(3 * time.Second)
-	c.restartNode(2, nil)
-	requireEqual(t, "the replica may lack entries", c.getStatus(2).MayLackEntries, true)
+	requireEqual(t, "setup: the log has a durable record", node.host.groupsByID[1].blankPosition <= node.host.wal.durablePosition, false)
+	requireEqual(t, "the checkpoint's index", c.getStatus(2).CheckpointIndex, 0)
 }
 
 func TestCreatorStartsLaterDescriptor(t *testing.T) {

@@ -137,8 +137,9 @@ func (g *group) advanceRecovery() {
 	if g.leader == 0 || !hasAllReports {
 		g.requestDueReports()
 	}
-	// Blank voters must not follow a leader that their lost disks may have deposed.
+	// A stopped group stays unchanged until a forced recovery.
 	if hasAllReports && !g.hasBlankQuorum() {
+		g.saveBlankState()
 		g.joinRaft()
 	}
 	if g.isCheckpointDamaged() {
@@ -172,7 +173,7 @@ func (g *group) requestReport(m *member) {
 }
 
 func (g *group) joinRaft() {
-	if g.recovery.hasJoined {
+	if g.recovery.hasJoined || !g.isBlankStateDurable() {
 		return
 	}
 	g.recovery.hasJoined = true

@@ -80,7 +80,7 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 	}
 	if !g.isInstallingSnapshot() {
 		g.processReady()
-		if g.node == nil || id.term != g.term || g.leader != 0 && g.leader != m.peer.id || !g.isBlankStateDurable() {
+		if g.node == nil || id.term != g.term || g.leader != 0 && g.leader != m.peer.id {
 			return
 		}
 		g.recordLeaderContact(id.term)

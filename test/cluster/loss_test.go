@@ -144,6 +144,21 @@ func (c *testCluster) waitForEqualLogs() {
 	}
 }
 
+func TestTwoEmptyDisksStopTheirGroups(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{SiteCount: 3})
+	committed := c.bookSites(0, "earlier")
+	c.waitForEqualLogs()
+	c.killNodes(1, 2)
+	checkNoError(t, errors.Join(c.Wipe(1), c.Wipe(2), c.Restart(1), c.Restart(2)))
+	c.waitForStatusText(0, "site-01/shard-1 waits for the recover command, because most of its voters have lost their data")
+	stdout, _ := runCommand(t, 0, "bootstrap", "--url", c.Nodes[1].URL)
+	checkContains(t, stdout, "Nothing was changed")
+	c.waitForStatusText(0, "`fencetx recover --accept-loss` continues the waiting groups")
+	runCommand(t, 0, "recover", "--accept-loss", "--url", c.Nodes[0].URL)
+	c.checkInventory(0, append(committed, c.bookSites(0, "later")...))
+}
+
 func TestGroupWithoutDataNeedsAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 4})

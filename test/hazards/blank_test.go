@@ -58,7 +58,9 @@ func TestLatePlanLeavesReplicaBlank(t *testing.T) {
 	s.requireSetup(progress.HasAppliedPlan && progress.WaitReason != "", "the bootstrap was not interrupted")
 	s.requireBlankQuorum(shardX, nodeY, nodeZ)
 	s.startBootstrap()
-	s.waitUntilSettled()
+	if !s.runUntil(progressTimeout, func() bool { return s.getStatus(nodeY).IsReady }) {
+		t.Fatal("Y is not ready after the repeated bootstrap")
+	}
 	s.commitWriter(x)
 }
 

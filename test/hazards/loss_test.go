@@ -307,6 +307,12 @@ func TestRecoveryAcceptsLaterLoss(t *testing.T) {
 		s.runFor(stepTimeout)
 		s.waitUntilSettled()
 	}
+	// Old disks are not blank, so only the evidence shows their loss.
+	rollBack := s.cloneDisks(lossMembers...)
+	s.commitWriter(x)
+	s.runFor(time.Second)
+	rollBack()
+	s.requireLossReported(shardX)
 }
 
 func TestRecoveredCoordinatorRepeatsTerm(t *testing.T) {

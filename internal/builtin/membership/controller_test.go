@@ -120,7 +120,9 @@ func TestNewSiteReplacesOneOfThree(t *testing.T) {
 	c.silences = map[string]time.Duration{"a1": shortSilence, "a2": shortSilence, "a3": time.Millisecond}
 	c.requireWait(newSiteGoal(), "no node on a third site has answered yet")
 	c.silences["a3"] = shortSilence
-	c.takeStep(newSiteGoal())
+	if progress := c.takeStep(newSiteGoal()); !progress.Change.HasCreators() {
+		t.Fatalf("progress = %+v, expected the addition of the site", progress)
+	}
 	c.requireSteps("d/shard-1", "b1 c1 +d1", "d1 b1 c1", "")
 }
 

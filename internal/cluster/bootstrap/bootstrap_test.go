@@ -119,3 +119,24 @@ func TestRequestCountIsLinear(t *testing.T) {
 		t.Errorf("requestCount = %d, expected 6001", n.requestCount)
 	}
 }
+
+func TestBootstrapAcceptsOutdatedFile(t *testing.T) {
+	n := newTestNodes(4)
+	n.layout.Changes = make([]topology.Change, 1)
+	if progress := Advance(&n.layout, n, firstID); progress.WaitReason == "" || !n.lifecycles[0].GetState().IsEmpty() {
+		t.Errorf("progress = %+v, expected a wait for nodes of topology version 1", progress)
+	}
+}
+
+// Node 4 may have voted before its directory was replaced.
+func TestReplacedDirectoryCreatesGroups(t *testing.T) {
+	n := newTestNodes(4)
+	n.isFailing = func(node ident.NodeID) bool { return node == 3 && !n.lifecycles[0].GetState().IsEmpty() }
+	Advance(&n.layout, n, firstID)
+	n.isFailing, n.lifecycles[3] = nil, memdisk.New().OpenLifecycle(rand.Uint64)
+	progress := Advance(&n.layout, n, secondID)
+	createsGroup := func(index int) bool { return ReadPlan(n.lifecycles[index].GetState()).CreatesGroup(1) }
+	if progress.WaitReason != "" || !createsGroup(2) || createsGroup(3) {
+		t.Errorf("progress = %+v, expected a complete creation with a plan for node 3 and none for node 4", progress)
+	}
+}
