@@ -42,7 +42,7 @@ No timing was measured.
 ## Evidence
 
 The simulator's disaster runs writers whose transactions each set a counter of their own at two or three shards. After the recovery it reads all of them.
-Each of the 2,666 partial ones lay in a gap of one of its shards. It also fails for a gap between two groups that no recovery could have shortened.
+Each of the 2,666 partial ones lay in a gap of one of its shards, as did the 12,804 of 261 further seeds. It also fails for a gap between two groups that no recovery could have shortened.
 
 ## Wrong guesses
 

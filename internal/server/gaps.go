@@ -81,7 +81,8 @@ func (s *Server) getGapReport(target *adminv1.ShardTarget, requiresComplete bool
 			return report, nil
 		}
 	}
-	return gap.Report{}, newGapError("node %s does not lead shard %.64q, or is searching it for gaps", s.config.Name, target.Shard)
+	return gap.Report{}, newGapError("node %s does not lead shard %.64q, or is searching it for gaps",
+		s.config.Name, target.Shard)
 }
 
 func (d *directoryService) ExportGaps(ctx context.Context, request *connect.Request[adminv1.ExportGapsRequest],
@@ -133,7 +134,8 @@ func (d *directoryService) DiscardGaps(ctx context.Context,
 		response.Gaps = append(response.Gaps, leader.gaps...)
 		if request.Msg.AcceptLoss {
 			discards.Go(func() error {
-				_, err := leader.client.DiscardGaps(ctx, &adminv1.DiscardGapsRequest{AcceptLoss: true, ShardTarget: leader.target})
+				shardRequest := &adminv1.DiscardGapsRequest{AcceptLoss: true, ShardTarget: leader.target}
+				_, err := leader.client.DiscardGaps(ctx, shardRequest)
 				return err
 			})
 		}

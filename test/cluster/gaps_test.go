@@ -41,7 +41,8 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	var commit sync.WaitGroup
 	commit.Go(func() { _, _ = undecided.Commit(commitContext) }) // The coordinator is lost before it can answer.
 	waitUntil(t, waitTimeout, func() error {
-		if locks, _ := runCommand(t, 0, "locks", "site-05", "example/undecided", "--json", "--url", url); !strings.Contains(locks, `"prepared"`) {
+		locks, _ := runCommand(t, 0, "locks", "site-05", "example/undecided", "--json", "--url", url)
+		if !strings.Contains(locks, `"prepared"`) {
 			return fmt.Errorf("the write is not prepared: %s", locks)
 		}
 		return nil
@@ -89,7 +90,8 @@ func (c *testCluster) checkReportedGap(timestamp int64) error {
 		isCounted = isCounted || regexp.MustCompile(`\nfencetx_node_gaps [1-9]`).MatchString(readPage(c.t, node.URL+"/metrics"))
 	}
 	if !isListed || !isDescribed || !isCounted || status.IsHealthy {
-		return fmt.Errorf("timestamp %d: gaps %v, problems %q, in a metric: %t", timestamp, status.Gaps, status.DataProblems, isCounted)
+		return fmt.Errorf("timestamp %d: gaps %v, problems %q, in a metric: %t",
+			timestamp, status.Gaps, status.DataProblems, isCounted)
 	}
 	return nil
 }

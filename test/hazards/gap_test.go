@@ -47,7 +47,8 @@ func (s *scenario) requireGap(shardID ident.GroupID, causes gap.Causes, timestam
 	s.t.Helper()
 	report := s.getGapReport(shardID)
 	if len(report.Gaps) != 1 || report.Gaps[0].Causes != causes || !report.Gaps[0].Contains(coordinatorA, timestamp) {
-		s.t.Fatalf("shard %d has the gaps %+v, expected one with the causes %v around %d", shardID, report.Gaps, causes.ListNames(), timestamp)
+		s.t.Fatalf("shard %d has the gaps %+v, expected one with the causes %v around %d",
+			shardID, report.Gaps, causes.ListNames(), timestamp)
 	}
 	var exported []string
 	err := shard.ExportIntents(func(item inspection.ExportedItem) error {
@@ -240,7 +241,8 @@ func TestLosslessFaultReportsGap(t *testing.T) {
 
 // The recovery may lose commits of coordinator A and of shard X, and Z has them all.
 func TestCompleteSurvivorReportsGap(t *testing.T) {
-	s := newScenario(t, withFixedPlacement, withReplicas(coordinatorA, nodeA, nodeX, nodeZ), withReplicas(shardX, nodeX, nodeA, nodeZ))
+	s := newScenario(t, withFixedPlacement,
+		withReplicas(coordinatorA, nodeA, nodeX, nodeZ), withReplicas(shardX, nodeX, nodeA, nodeZ))
 	writer := s.beginRoot(nodeA)
 	writer.writeRecords(1, x, y)
 	writer.commitTransaction()
