@@ -20,7 +20,7 @@ from the context, only after a failed attempt. The connection pool remains a mod
 needs the same change there. The meter decodes socket writes, so the engine has no counter for it, and a test compares it with the engine's totals.
 
 The default costs were estimated so that 40 nodes at 60,000 bookings a second come near the 0.66 ms of CPU a booking measured on real
-machines. They are no measurement of each part. Collections, cache misses and the cost of a wake-up are not modelled.
+machines. The result is 0.78 ms, and no part was measured by itself. Collections, cache misses and the cost of a wake-up are not modelled.
 
 ## Uneven machines
 
@@ -51,7 +51,8 @@ processes had at 16,000 a second. Those need a higher `-rate` or fewer `-cores`.
 | --- | --- | --- | --- | --- |
 | The default | 45, 4.8, 4.8 | 3.4 | 122/155 | 10 s, 0.7 GB |
 | `-sites 40 -rate 10000 -duration 2s` | 99, 10.5, 10.5 | 6.9 | 125/180 | 67 s, 2.9 GB |
-| The same for 4 s, `-workload uneven -no-exhausted-records -uneven-machines 1` | 108, 9.9, 9.9 | 7.2 | 188/332 | 76 s, 3.8 GB |
+| `-sites 40 -rate 60000 -warm-up 1s -duration 500ms -verify=false` | 61, 1.8, 1.8 | 5.0 | 125/213 | 89 s, 4.5 GB |
+| `-sites 40 -rate 10000 -duration 4s -workload uneven -no-exhausted-records -uneven-machines 1` | 108, 9.9, 9.9 | 7.2 | 188/332 | 76 s, 3.8 GB |
 | `-sites 8 -machines 25 -coordinators 3 -relays 1 -cores 1 -duration 2s` | 151, 118, 48 | 36 | 145/249 | 56 s, 1.6 GB |
 
 | Cold start with 25 machines, 3 coordinators and 1 relay a site | Links | Most of one node | Host time, memory |
@@ -69,3 +70,26 @@ group, so 3,000 nodes become affordable only when that shrinks.
 A generator that lacks processors falls behind until its lag reaches the timeout, and then every request fails. A prototype dropped each
 arrival that was 100 ms late. But one long garbage collection would then fail bookings in a run that must have none. So the generator drops
 them only after a whole second of such lag.
+
+`--sites 3 --records-per-site 2000 --rate 60000 --warm-up 2s --duration 8s`, with the nodes and the generator on the same two cores of a busy host. All runs are void.
+
+| Generator | Goodput | Median lag, ms |
+| --- | --- | --- |
+| Before | 2,952; 2,088 | 10,551; 6,017 |
+| **Shedding,** alternating with those | 5,152; 7,330 | 498; 494 |
+| Shedding, beside the next row's runs | 6,221; 7,270 | 214; 473 |
+| Shedding that also counts the workers' wait for a processor | 8,562; 6,823 | 98; 191 |
+
+The last variant halved the lag, but did not clearly raise goodput, and was not kept. The peak goodput of those two cores was not measured, so
+these runs do not show that overload costs less than a fifth of it.
+
+## Baseline on real processes
+
+One run each of `fencetx bench --sites 5 --records-per-site 2000 --rate 500 --warm-up 2s --seed 1`, on two cores. Each verified its final state.
+
+| Flags | Booking p50/p99, ms | Result | Steal, cores |
+| --- | --- | --- | --- |
+| `--duration 8s` | 133/171 | | 0.14 |
+| `--duration 8s --uneven-machines 1` | 172/298 | | 0.02 |
+| `--duration 15s --scenario site-outage --fault pause` | 135/2,175 | The site's bookings recover in 3.04 s | 0.37 |
+| `--duration 12s --scenario rolling-restart` | 135/248 | No request fails | 0.17 |
