@@ -124,12 +124,30 @@ func (t *topologyCommands) newMoveCommand(usage, summary string, getGoal func(ar
 func (t *topologyCommands) newRemoveCommand(usage, summary string, getGoal func(arguments []string) topology.Change) *cobra.Command {
 	command := t.newMoveCommand(usage, summary, getGoal)
 	directory := addDirectoryFlag(command)
+	runRemoval := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := t.checkChanges(command, *directory); err != nil {
+			return err
+		}
+		return runRemoval(command, arguments)
+	}
 	command.PostRun = func(command *cobra.Command, _ []string) {
 		if err := t.recordChanges(command, *directory); err != nil {
 			command.PrintErrf("Warning: the deployment's cluster.toml lacks the removal; repeat the command with --deployment-dir: %v\n", err)
 		}
 	}
 	return command
+}
+
+// checkChanges precedes each command that commits a change.
+func (t *topologyCommands) checkChanges(command *cobra.Command, directory string) error {
+	ctx, cancel := t.remote.NewContext(command)
+	defer cancel()
+	identity, changes, err := t.remote.fetchChanges(ctx)
+	if err != nil {
+		return err
+	}
+	return provision.CheckChanges(directory, identity, changes)
 }
 
 func (t *topologyCommands) recordChanges(command *cobra.Command, directory string) error {
@@ -225,6 +243,9 @@ func (t *topologyCommands) newAddCommand(usage, summary string, change *topology
 		file, err := config.LoadTopology(topologyPath)
 		if err = errors.Join(err, completeChange()); err != nil {
 			return WithExitCode(err, ExitUsage)
+		}
+		if err := t.checkChanges(command, *directory); err != nil {
+			return err
 		}
 		return t.addNode(command, *change, file, *directory)
 	}

@@ -14,7 +14,7 @@ func (e *Engine) initProgress(config *Config, state generation.State, plan *reco
 		Self:            config.Self,
 		Incarnation:     e.incarnation,
 		Topology:        config.Topology,
-MaxWitnessCount: peers.MaxFullMeshNodes,
+		MaxWitnessCount: peers.MaxFullMeshNodes,
 		Clock:           e.clock,
 		Random:          rand.New(e.random),
 		Logger:          e.logger,

@@ -202,6 +202,12 @@ func (l *linkListener) HandleChanges(changes []topology.Change) error {
 	return nil
 }
 
+// logTopologyConflict is link.Config.OnTopologyConflict.
+func (e *Engine) logTopologyConflict(peer ident.NodeID) {
+	e.logger.Error("a peer has other topology changes, so it is ignored; a node whose cluster.toml has a change that "+
+		"a forced recovery lost needs the cluster's file and an empty data directory", "peer", e.topology.GetNode(peer).Name)
+}
+
 // GetTopology returns the newest version that the node knows.
 func (e *Engine) GetTopology() *topology.Topology {
 	e.mutex.Lock()

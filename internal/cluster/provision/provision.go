@@ -119,6 +119,28 @@ func CheckDeployment(directory string, topology *config.Topology, identity strin
 	return checkClientsFile(directory, &topology.Cluster, false)
 }
 
+// CheckChanges fails if directory has a deployment of the cluster with identity, and a change that committed lacks. A
+// forced recovery has lost that change, and the next one would reuse its version and the ID of its node.
+func CheckChanges(directory, identity string, committed []topology.Change) error {
+	path := filepath.Join(directory, clusterFileName)
+	stored, _ := config.LoadCluster(path) // The command's other steps report a missing or invalid file.
+	if stored == nil || stored.GetStorageIdentity() != identity {
+		return nil
+	}
+	for index, change := range stored.Changes {
+		switch {
+		case index == len(committed):
+			return txerror.New(txerror.InvalidArgument, "the node at --url lacks topology change %d of %s (%s); repeat the "+
+				"command, and if a forced recovery has lost that change, first restart one node with this file", index+1, path, change)
+		case change != committed[index]:
+			return txerror.New(txerror.InvalidArgument, "topology change %d of %s (%s) was lost, and the cluster has another "+
+				"(%s); delete it and the later changes from that file, and stop the nodes that they add",
+				index+1, path, change, committed[index])
+		}
+	}
+	return nil
+}
+
 // AddNode writes the directory of the node that one of topology.Changes adds, and returns its path. It
 // issues no certificate for another node, whose directory the operator may have moved to its host.
 func AddNode(ctx context.Context, directory string, topology *config.Topology, name string) (nodeDirectory string, err error) {

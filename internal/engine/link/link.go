@@ -82,6 +82,8 @@ type Config struct {
 	OnGeneration func(instance.ID, generation.ID)
 	// OnInstance, if not nil, receives the announcements of peers.
 	OnInstance func(peer ident.NodeID, id instance.ID)
+	// OnTopologyConflict, if not nil, receives once each peer whose frames are dropped because its Changes differ.
+	OnTopologyConflict func(peer ident.NodeID)
 	// Section is nil on all nodes or on none.
 	Section Section
 	// GetQueuedBytes returns the size of the frames for peer that Transmit has not written yet. It may be nil.
@@ -110,7 +112,8 @@ type link struct {
 	sentVersion, resendSequence uint64
 	isDenylisted                bool
 	// topologyVersion is that of the peer's last frame.
-	topologyVersion int
+	topologyVersion     int
+	hasTopologyConflict bool
 
 	// hasLeadingRaft reports that the first frame of unsent may have a Raft message, which later ones must not overtake.
 	hasLeadingRaft bool
@@ -154,6 +157,8 @@ type Set struct {
 	hasHeard       bool
 	// hasOutdatedPeer is false if every connected peer has confirmed Config.Changes.
 	hasOutdatedPeer bool
+	// topologyDigests is indexed by topology version.
+	topologyDigests []uint32
 	// lastHeard is the local time of the last frame from any peer.
 	lastHeard time.Duration
 	// pacer counts the frames to all peers.
@@ -168,7 +173,8 @@ type Set struct {
 
 // NewSet returns a Set with no connected link.
 func NewSet(config Config) *Set {
-	return &Set{config: config, links: make([]*link, config.NodeCount+1)}
+	return &Set{config: config, links: make([]*link, config.NodeCount+1),
+		topologyDigests: extendDigests([]uint32{0}, config.Changes)}
 }
 
 func (s *Set) getLink(peer ident.NodeID) *link {
