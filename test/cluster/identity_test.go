@@ -54,7 +54,9 @@ func TestNodeWithAnotherVariantIsRefusedByItsDirectoryAndItsPeers(t *testing.T) 
 
 func TestLastSiteIgnoresNodeOfOtherInstance(t *testing.T) {
 	t.Parallel()
-	onExit := func(_ devcluster.Node, err error) { checkContains(t, err.Error(), "site-02-node-1", "earlier instance") }
+	onExit := func(_ devcluster.Node, err error) {
+		checkContains(t, err.Error(), "site-02-node-1", "earlier instance")
+	}
 	c := startCluster(t, devcluster.Options{SiteCount: 3, Tuning: frequentCheckpoints, OnExit: onExit})
 	earlierDirectory := t.TempDir()
 	c.killNodes(0, 1, 2)
