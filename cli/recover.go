@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 )
 
 const (
@@ -62,11 +64,25 @@ func waitForService(ctx context.Context, client *admin.Client, lost []string) er
 			return fmt.Errorf("the plan is applied and needs no further command, but not every group is known to "+
 				"serve yet; see status: %w", err)
 		}
+		if err := checkNoFrozenNode(status, lost); err != nil {
+			return err
+		}
 		if len(admin.ListWaitingGroups(status, lost)) == 0 {
 			return nil
 		}
 		time.Sleep(recoveryPollInterval)
 	}
+}
+
+// checkNoFrozenNode fails if an overlapping command has frozen a node after the plan, because no wait may end that.
+func checkNoFrozenNode(status *adminv1.ClusterStatus, lost []string) error {
+	for _, node := range status.Nodes {
+		if node.Directory.GetPhase() == string(generation.PhaseFrozen) && !slices.Contains(lost, node.Name) {
+			return fmt.Errorf("the plan is applied, but another recover command has frozen node %s again; "+
+				"repeat the command once that one has ended", node.Name)
+		}
+	}
+	return nil
 }
 
 func formatRecovery(plan *adminv1.RecoverResponse) string {

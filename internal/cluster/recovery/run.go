@@ -163,7 +163,7 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 	}
 	plan, err := ComputePlan(c.layout, reports, c.request)
 	if err != nil {
-		return Result{}, fmt.Errorf("%w: %w", ErrInterrupted, err)
+		return c.restartCommand()
 	}
 	if !c.request.allowsPlan(plan) {
 		return Result{Plan: plan}, fmt.Errorf("%w: the frozen nodes may lack more commits than the command accepts; "+
@@ -175,6 +175,16 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 	}
 	_, err = c.runStep(survivors[1:], Step{Plan: plan})
 	return Result{Plan: plan, IsApplied: err == nil}, err
+}
+
+// restartCommand follows a freeze whose reports allow no plan, although the preview had one. An overlapping command has
+// then applied its plan to only some nodes, and a new Run completes that. After any other cause, its preview fails.
+func (c *command) restartCommand() (Result, error) {
+	result, err := Run(c.layout, c.request, c.broadcast)
+	if err != nil && !errors.Is(err, ErrInterrupted) {
+		err = fmt.Errorf("%w: %w", ErrInterrupted, err)
+	}
+	return result, err
 }
 
 // computePreview returns the plan for nodes that may be running. One of them may have reported evidence of entries that

@@ -241,6 +241,32 @@ func TestRunYieldsToOverlappingCommand(t *testing.T) {
 }
 
 // Node c gets another directory between its report and the plan.
+// The rival has applied its plan to the first node when this command freezes that node again.
+func TestLateFreezeLeavesNodeFrozen(t *testing.T) {
+	c := newLostVoterCluster(t)
+	request := Request{Lost: nodeList{1}, AllowsApply: true}
+	interruptRival := func(node ident.NodeID, step Step) error {
+		if step.Plan != nil && node != 2 {
+			return errNoAnswer
+		}
+		return nil
+	}
+	c.beforeStep = func(_ ident.NodeID, step Step) error {
+		if step.Freezes {
+			c.beforeStep = interruptRival
+			if _, err := c.runCommand(request); !errors.Is(err, ErrInterrupted) {
+				t.Fatalf("setup: the rival has the error %v, expected an interruption", err)
+			}
+			c.beforeStep = nil
+		}
+		return nil
+	}
+	if result, err := c.runCommand(request); err != nil || !result.IsApplied {
+		t.Fatalf("the result is %+v with the error %v, expected an applied plan", result, err)
+	}
+	c.requireActive(2)
+}
+
 func TestRunRefusesReplacedDirectory(t *testing.T) {
 	c := newLostVoterCluster(t)
 	c.beforeStep = func(node ident.NodeID, step Step) error {
