@@ -15,4 +15,6 @@ rebuild's description name it. With a real removal by 0.1.0, the rebuild and the
 
 **Cost.** None.
 
-**Test.** `TestFinalizeUpgradeRecordsEarlierRemovals`.
+**Later.** `finalize-upgrade` was removed, and the bug returned until the upgrade steps asked for the repeated `remove-node`.
+
+**Test.** `TestRebuiltClusterNeedsNoRemovedNode`.

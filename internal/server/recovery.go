@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -120,10 +121,19 @@ func (s *Server) runRecoveryStep(ctx context.Context, step recovery.Step) (recov
 		Freeze:      func() error { return s.Freeze(ctx) },
 		WithStorage: func(use func(storage.Log, storage.Store) error) error { return s.WithStorage(ctx, use) },
 	}.RunStep(step)
+	// Another command's plan is restarting the engine, which must not make the node count as silent.
+	if errors.Is(err, engine.ErrRestartRequired) && s.waitForRestart(ctx, run) == nil && s.run.Load() != run {
+		return s.runRecoveryStep(ctx, step)
+	}
 	if err != nil || step.Plan == nil || step.Plan.Generation == previous {
 		return report, err
 	}
 	s.logger.Warn("applied the plan of a forced recovery", "generation", step.Plan.Generation.String())
+	return report, s.waitForRestart(ctx, run)
+}
+
+// waitForRestart returns once run has ended, and the next engine runs unless the node is shutting down.
+func (s *Server) waitForRestart(ctx context.Context, run *engineRun) error {
 	select {
 	case <-run.ctx.Done():
 	case <-ctx.Done():
@@ -131,5 +141,5 @@ func (s *Server) runRecoveryStep(ctx context.Context, step recovery.Step) (recov
 	// restartEngine holds the mutex until the next engine runs.
 	s.storageMutex.Lock()
 	defer s.storageMutex.Unlock()
-	return report, ctx.Err()
+	return ctx.Err()
 }
