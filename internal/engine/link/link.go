@@ -321,5 +321,5 @@ func (s *Set) reportLoss(l *link) {
 // Restart drops every unsent message and takes a new incarnation, so that peers see a restart.
 func (s *Set) Restart(incarnation Incarnation) {
 	s.config.Incarnation = incarnation
-	*s = Set{config: s.config, links: make([]*link, len(s.links))}
+	*s = *NewSet(s.config)
 }

@@ -63,3 +63,13 @@ func TestConflictingTopologiesExchangeNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestTopologyChangesAfterRestart(t *testing.T) {
+	node := newNodeWithAdditions(t, 1, []string{"x"})
+	node.LinkSet.Restart(3)
+	peer := newNodeWithAdditions(t, 2, []string{"x", "y"})
+	exchangeMessages([2]*environmenttest.Node{peer, node})
+	if version := node.Topology.GetVersion(); version != 2 {
+		t.Errorf("the node has topology version %d, expected 2", version)
+	}
+}
