@@ -17,12 +17,13 @@ import (
 )
 
 func TestReflectionAndHealthCoverTheMountedServices(t *testing.T) {
-	builtInServices := []protoreflect.FullName{"fencetx.admin.v1.AdminService", "fencetx.v1.TransactionService", grpchealth.HealthV1ServiceName}
+	builtInServices := []protoreflect.FullName{"fencetx.admin.v1.AdminService", "fencetx.admin.v1.DirectoryService",
+		"fencetx.v1.TransactionService", grpchealth.HealthV1ServiceName}
 	for name, testCase := range map[string]struct {
 		application fencetx.Application
 		expected    []protoreflect.FullName
 	}{
-		"mounted": {freightservice.NewApplication(), slices.Insert(slices.Clone(builtInServices), 1, freightv1.FreightServiceName)},
+		"mounted": {freightservice.NewApplication(), slices.Insert(slices.Clone(builtInServices), 2, freightv1.FreightServiceName)},
 		// The binary has the descriptor of FreightService, and the catch-all route matches its paths.
 		"not mounted": {fencetx.Application{Mount: func(mux *http.ServeMux, _ *fencetx.Client) { mux.Handle("/", http.NotFoundHandler()) }}, builtInServices},
 	} {
