@@ -56,7 +56,7 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	checkNoError(t, c.Restart(3))
 	c.wipeNodes(0, 1, 2)
 	const emptyGroups = "site-02/shard-1,site-02/coordinator-1"
-	c.waitForStatusText(4, "--accept-empty "+emptyGroups)
+	c.waitForStatusText(4, "`fencetx recover --accept-loss --accept-empty "+emptyGroups)
 	runCommand(t, 0, "recover", "--accept-loss", "--accept-empty", emptyGroups, "--url", url)
 	c.repeatCommand("export-gaps", path+".first", "--url", url)
 
