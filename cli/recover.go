@@ -111,8 +111,17 @@ func formatRecovery(plan *adminv1.RecoverResponse) string {
 		return table + "Nothing was changed. Start every node that still has its data, or repeat with " +
 			formatAcceptanceFlags(plan) + "."
 	default:
-		return table + "Nothing was changed. The plan loses no commit; repeat with --apply."
+		return table + "Nothing was changed; repeat with --apply. The plan loses no commit" + formatAssumption(plan) + "."
 	}
+}
+
+// formatAssumption continues the words "loses no commit".
+func formatAssumption(plan *adminv1.RecoverResponse) string {
+	if len(plan.AssumedNodes) == 0 {
+		return ""
+	}
+	return " unless the data directory of " + strings.Join(plan.AssumedNodes, " or ") +
+		" was restored from a copy; if you are not sure, use --accept-loss instead"
 }
 
 // formatAcceptanceFlags returns the flags that carry out a plan which may lose commits.

@@ -43,7 +43,8 @@ func fetchRecoveryAdvice(ctx context.Context, planner recoveryPlanner, status *a
 		return fmt.Sprintf("%s`%s %s` continues the waiting groups, and may lose commits",
 			condition, command, formatAcceptanceFlags(plan))
 	default:
-		return fmt.Sprintf("%s`%s --apply` continues the waiting groups, and loses no commit", condition, command)
+		return fmt.Sprintf("%s`%s --apply` continues the waiting groups, and loses no commit%s",
+			condition, command, formatAssumption(plan))
 	}
 }
 

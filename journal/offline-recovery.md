@@ -27,7 +27,9 @@ comparing wall clocks. About 1,100 lines corrected those dates for offsets, step
 - **The plan fixes the minimum term.** When the leader chose it at its acceptance, the acceptance could cover a loss that came after the command.
 - **A group that loses nothing keeps its generation and its history,** so its evidence stays valid.
 - **A plan inherits the groups of earlier plans,** because a node can freeze again before its store has their descriptors.
-- **"Loses nothing" must hold for each logged descriptor too.** The lost nodes may be a quorum of one whose commit no remaining node knows of. The claim assumes that no remaining disk is an earlier copy: no report can show that without evidence.
+- **"Loses nothing" must hold for each logged descriptor too.** The lost nodes may be a quorum of one whose commit no remaining node knows of.
+- **A plan names the disks that it assumes to be current.** A and B commit, A is lost, and B restarts: with an old disk and with a current one, all nodes see the same. Always requiring `--accept-loss` would report a loss
+  after every restart beside a dead member. So `--apply` is the operator's statement about the named disks, and `--accept-loss` raises the term and reports the group.
 - **An empty group must be named.** A first draft needed only `--accept-loss`, which brought back [an earlier bug](bug-16-recover-accepts-empty-group.md): an operator who accepts the loss of seconds could empty a shard.
 - **`--lost` cannot name a node that answers with the generation of the others.** A typing error would otherwise give up a good replica.
 - **A node caches the report of a frozen or stopped directory.** A report replays the whole log, and each `status` asks for one. A freeze always reads the disk again.
@@ -44,6 +46,8 @@ Each of these was in the first draft, and now has a test and a mutant.
 | A group's history starts again at its acceptance, so a lagging second voter had a later mark than the source. | Reading the fix above | The minimum log counts before the marks. |
 | Under load, one node's evidence is later than another's report, so a preview reported a loss in healthy groups. | Reading | The preview compares evidence with a second round of reports. |
 | A plan on a side that another generation had stopped claimed to lose nothing. | Reading | It reports the generation that it gives up. |
+| With one lost node and one old disk, the command said that it would lose no commit, and lost five bookings. | A model-labelled tester, on real processes | It names the disk, as above. |
+| A former member had every entry, and the voters had old disks but had not yet logged the loss. The plan omitted the group, which needed a second recovery. | One of about 1,200 simulator seeds | The log that the members would elect must have the evidence. |
 | A salvaged source could append before the end of its damage was durable. | Reading | It waits for the store. |
 
 Wrong guess: the simulator's first failures looked like lost descriptors. The nodes in question had been removed, so they took no part in the plan and stopped, as they should.

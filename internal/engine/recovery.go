@@ -32,21 +32,23 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 		defer n.Config.Wake()
 		return recovery.Report{}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
 	case step.Freezes:
+		// Without a running engine, no replica counts as recovered.
+		running, _ := n.Engine.buildReport(state)
 		if err := n.Freeze(); err != nil {
 			return recovery.Report{}, err
 		}
-		return n.readStoredReport()
+		return n.readStoredReport(running)
 	case state.Phase == generation.PhaseActive:
 		return n.Engine.buildReport(state)
 	default:
 		if report, isFound := n.Cache.FindReport(state); isFound {
 			return report, nil
 		}
-		return n.readStoredReport()
+		return n.readStoredReport(recovery.Report{})
 	}
 }
 
-func (n RecoveryNode) readStoredReport() (report recovery.Report, err error) {
+func (n RecoveryNode) readStoredReport(running recovery.Report) (report recovery.Report, err error) {
 	err = n.WithStorage(func(log storage.Log, store storage.Store) error {
 		config, state := n.Config, n.Config.Lifecycle.GetState()
 		config.Log, config.Store = log, store
@@ -59,6 +61,7 @@ func (n RecoveryNode) readStoredReport() (report recovery.Report, err error) {
 		return err
 	})
 	if err == nil {
+		report.CopyRecoveryStates(running)
 		n.Cache.StoreReport(report)
 	}
 	return report, err
@@ -95,6 +98,7 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 			Last:              topology.LogPosition{Term: status.LastTerm, Index: status.LastIndex},
 			LoggedDescriptors: e.host.ListLoggedDescriptors(status.Group),
 			MayLackEntries:    status.MayLackEntries, IsCheckpointDamaged: status.IsCheckpointDamaged,
+			IsRecovered: status.IsRecovered,
 		}
 		if status.IsCheckpointDamaged {
 			replica.HasData = !status.IsCheckpointLost

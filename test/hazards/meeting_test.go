@@ -65,7 +65,7 @@ func (s *scenario) requireMajorityKept() {
 	s.restoreLinks()
 	s.requireNoStaleRead(time.Second)
 	s.requireStopped(nodeA, nodeB, nodeX)
-	if plan := s.recoverAt(nodeX); !plan.MayLoseCommits() {
+	if plan := s.recoverAt(nodeX); !plan.Abandoned.IsValid() || !plan.MayLoseCommits() {
 		s.t.Fatal("the plan does not report that it gives up the commits of the minority")
 	}
 	s.requireCommittedValue(1, x)

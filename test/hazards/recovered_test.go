@@ -193,3 +193,24 @@ func TestReturnedNodeIsNotAwaited(t *testing.T) {
 	s.restartNode(nodeQ)
 	s.requireLossReported(shardX)
 }
+
+// X and Y commit without Z. X is lost, and Y may return to an old disk, which no report can show.
+func TestPlanTrustsRestartedVoter(t *testing.T) {
+	for name, expected := range map[string][]ident.NodeID{"restart": {nodeY}, "no restart": nil} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			s.commitWithoutZ()
+			s.crashNode(nodeX)
+			s.restartNodes(expected...)
+			s.restoreLinks()
+			s.runFor(stepTimeout)
+			if plan := s.planRecovery(nodeZ); plan.MayLoseCommits || !slices.Equal(plan.Assumed, expected) {
+				t.Fatalf("the preview is %+v, expected one that assumes the disks of the nodes %v", plan, expected)
+			}
+			if plan := s.recoverAt(nodeZ); plan.MayLoseCommits() != (expected != nil) {
+				t.Fatalf("the accepted plan is %+v, expected a possible loss only after a restart", plan)
+			}
+			s.requireCommittedValue(1, x)
+		})
+	}
+}

@@ -113,8 +113,11 @@ type RecoverResponse struct {
 	Groups         []*GroupRecovery `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The generation of another recovery, whose commits the plan gives up; empty if the nodes know of none.
 	AbandonedGeneration string `protobuf:"bytes,5,opt,name=abandoned_generation,json=abandonedGeneration,proto3" json:"abandoned_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// These nodes have restarted, and the plan loses commits unreported if one has an earlier copy of its data directory.
+	// With accept_loss the list is empty, and their groups have may_lose_commits.
+	AssumedNodes  []string `protobuf:"bytes,6,rep,name=assumed_nodes,json=assumedNodes,proto3" json:"assumed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
@@ -180,6 +183,13 @@ func (x *RecoverResponse) GetAbandonedGeneration() string {
 		return x.AbandonedGeneration
 	}
 	return ""
+}
+
+func (x *RecoverResponse) GetAssumedNodes() []string {
+	if x != nil {
+		return x.AssumedNodes
+	}
+	return nil
 }
 
 type GroupRecovery struct {
@@ -466,7 +476,7 @@ const file_fencetx_admin_v1_recovery_proto_rawDesc = "" +
 	"acceptLoss\x12\x14\n" +
 	"\x05apply\x18\x03 \x01(\bR\x05apply\x12\x12\n" +
 	"\x04from\x18\x04 \x03(\tR\x04from\x12!\n" +
-	"\faccept_empty\x18\x05 \x03(\tR\vacceptEmpty\"\xe6\x01\n" +
+	"\faccept_empty\x18\x05 \x03(\tR\vacceptEmpty\"\x8b\x02\n" +
 	"\x0fRecoverResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
@@ -475,7 +485,8 @@ const file_fencetx_admin_v1_recovery_proto_rawDesc = "" +
 	"is_applied\x18\x02 \x01(\bR\tisApplied\x12(\n" +
 	"\x10may_lose_commits\x18\x03 \x01(\bR\x0emayLoseCommits\x127\n" +
 	"\x06groups\x18\x04 \x03(\v2\x1f.fencetx.admin.v1.GroupRecoveryR\x06groups\x121\n" +
-	"\x14abandoned_generation\x18\x05 \x01(\tR\x13abandonedGeneration\"\xd1\x02\n" +
+	"\x14abandoned_generation\x18\x05 \x01(\tR\x13abandonedGeneration\x12#\n" +
+	"\rassumed_nodes\x18\x06 \x03(\tR\fassumedNodes\"\xd1\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +

@@ -108,15 +108,46 @@ func (v *groupView) listDescriptors() []topology.Descriptor {
 	return slices.DeleteFunc(descriptors, func(d topology.Descriptor) bool { return d.GetVersion() < v.newest.GetVersion() })
 }
 
+// electsIncompleteLog reports that the log which the members would elect lacks evidence, so that its leader would log a
+// loss. The source may have that evidence, if it is a former member or if old disks have elected a leader without it.
+func (v *groupView) electsIncompleteLog() bool {
+	candidates := slices.DeleteFunc(slices.Clone(v.replicas), func(r locatedReplica) bool {
+		isMember := slices.ContainsFunc(v.listDescriptors(), func(d topology.Descriptor) bool { return d.HasMember(r.node) })
+		return !isMember || r.IsCheckpointDamaged
+	})
+	if len(candidates) == 0 {
+		return false
+	}
+	elected := slices.MaxFunc(candidates, func(left, right locatedReplica) int { return comparePositions(left.Last, right.Last) })
+	return slices.ContainsFunc(v.evidence, func(known progress.Loss) bool { return elected.CountMissing(known.Mark) > 0 })
+}
+
+// listAssumedVoters returns the voters that have restarted and not recovered since, if an old disk of one could hide a commit.
+func (v *groupView) listAssumedVoters() (voters []ident.NodeID) {
+	for _, r := range v.replicas {
+		isDecisive := func(d topology.Descriptor) bool {
+			return d.HasVoter(r.node) && v.countUnknownVoters(d)+1 > len(d.Voters)/2
+		}
+		if !r.IsRecovered && slices.ContainsFunc(v.listDescriptors(), isDecisive) {
+			voters = append(voters, r.node)
+		}
+	}
+	return voters
+}
+
 // hasUnknownQuorum reports that some quorum has no remaining voter with a complete log.
 func (v *groupView) hasUnknownQuorum(d topology.Descriptor) bool {
+	return v.countUnknownVoters(d) > len(d.Voters)/2
+}
+
+func (v *groupView) countUnknownVoters(d topology.Descriptor) int {
 	unknownCount := len(d.Voters)
 	for _, r := range v.replicas {
 		if d.HasVoter(r.node) && !r.MayLackEntries {
 			unknownCount--
 		}
 	}
-	return unknownCount > len(d.Voters)/2
+	return unknownCount
 }
 
 func (v *groupView) hasLostMember(d topology.Descriptor) bool {
@@ -145,6 +176,7 @@ func (v *groupView) lacksCommits() bool {
 	return slices.ContainsFunc(v.listDescriptors(), v.hasUnknownQuorum) ||
 		v.findLoss().Witness != 0 ||
 		v.hasLoggedLoss() ||
+		v.electsIncompleteLog() ||
 		!v.hasMinLog(v.getSource()) ||
 		v.getSource().IsCheckpointDamaged ||
 		v.isDisputed()
@@ -154,10 +186,17 @@ func (v *groupView) needsRecovery() bool {
 	return v.lacksCommits() || slices.ContainsFunc(v.listDescriptors(), v.hasLostMember) || v.newest.HasSoleVoter()
 }
 
-func (v *groupView) planGroup(hosts *hostSelector) GroupPlan {
+func (v *groupView) planGroup(hosts *hostSelector, acceptsLoss bool) GroupPlan {
 	source := v.getSource()
 	plan := GroupPlan{ID: v.id, Descriptor: v.newest, Loss: v.findLoss(), LoggedAt: source.Applied.ReceivedAt}
 	plan.MayLoseCommits = v.lacksCommits() || v.omitsLaterLog()
+	switch assumed := v.listAssumedVoters(); {
+	case plan.MayLoseCommits:
+	case acceptsLoss:
+		plan.MayLoseCommits = len(assumed) > 0
+	default:
+		plan.Assumed = assumed
+	}
 	d := &plan.Descriptor
 	d.Epoch, d.Origin, d.Learners, d.MinLog = d.Epoch+epochGap, 0, nil, topology.LogPosition{}
 	if plan.MayLoseCommits {

@@ -40,6 +40,8 @@ type GroupPlan struct {
 	SalvagedLog *topology.LogPosition `json:",omitempty"`
 	// MayLoseCommits is false if the source has every commit of the group.
 	MayLoseCommits bool `json:",omitzero"`
+	// Assumed has the voters on whose disks that rests. Nothing shows whether one is an earlier copy.
+	Assumed []ident.NodeID `json:",omitempty"`
 	// IsCheckpointDamaged reports that records of any age may be lost.
 	IsCheckpointDamaged bool `json:",omitzero"`
 	// LoggedAt is the last wall clock reading in the source's log, in Unix seconds, or 0. It only informs the operator.
@@ -62,6 +64,14 @@ func (p *Plan) ListEmptyGroups() (groups []ident.GroupID) {
 		}
 	}
 	return groups
+}
+
+// ListAssumedNodes returns the nodes whose disks the plan takes to be current.
+func (p *Plan) ListAssumedNodes() (nodes []ident.NodeID) {
+	for _, group := range p.Groups {
+		nodes = append(nodes, group.Assumed...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(nodes)))
 }
 
 // ReadPlan returns the plan that started the generation of state. It is empty if the node has not applied one.

@@ -34,7 +34,7 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 			return nil, err
 		}
 		if view.needsRecovery() {
-			plan.Groups = append(plan.Groups, view.planGroup(hosts))
+			plan.Groups = append(plan.Groups, view.planGroup(hosts, request.AcceptsLoss))
 		}
 	}
 	if err := plan.inheritGroups(reports); err != nil {

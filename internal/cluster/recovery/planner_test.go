@@ -41,7 +41,7 @@ type replicaOption func(*Replica)
 
 // newReplica returns a log whose last leader has served entryCount entries in term.
 func newReplica(term, entryCount uint64, options ...replicaOption) *Replica {
-	r := &Replica{Term: term, Last: topology.LogPosition{Term: term, Index: entryCount}}
+	r := &Replica{IsRecovered: true, Term: term, Last: topology.LogPosition{Term: term, Index: entryCount}}
 	r.HasData, r.Leaderships = true, []progress.Mark{newMark(term, entryCount)}
 	for _, apply := range options {
 		apply(r)
@@ -193,6 +193,14 @@ func TestPlanReportsLoss(t *testing.T) {
 				2: newReplica(1, 9, func(r *Replica) { r.Applied.Mark = newMark(1, 9) }), 3: current}},
 			groupOutcome{voters: nodeList{3, 2}, kept: nodeList{3}, setAside: nodeList{2}, mayLose: true},
 		},
+		"only a former member has the evidence": {
+			groupState{replicas: replicaMap{1: current, 2: current, 3: current, 5: newReplica(2, 6)}, evidence: newMark(2, 6)},
+			groupOutcome{voters: nodeList{5, 1}, kept: nodeList{5, 1}, setAside: nodeList{2, 3}, mayLose: true},
+		},
+		"old disks have elected a leader": {
+			groupState{replicas: replicaMap{1: newReplica(2, 5, withLast(3, 6)), 2: current, 3: newReplica(2, 6)}, evidence: newMark(2, 6)},
+			groupOutcome{voters: nodeList{3, 2}, kept: nodeList{3, 2}, setAside: nodeList{1}, mayLose: true},
+		},
 		"every checkpoint is damaged": {
 			groupState{replicas: replicaMap{1: newReplica(2, 5, withDamagedCheckpoint), 2: newReplica(2, 6, withDamagedCheckpoint)}},
 			groupOutcome{voters: nodeList{2, 1}, kept: nodeList{2}, setAside: nodeList{1}, mayLose: true},
@@ -274,7 +282,7 @@ func TestPlanAssignsNodeParts(t *testing.T) {
 	damaged := newReplica(2, 5, withDamagedLog)
 	plan := groupState{lost: nodeList{1, 2}, replicas: replicaMap{3: damaged}}.computePlan(t)
 	source, second := plan.GetNodeGroups(3)[1], plan.GetNodeGroups(5)[1]
-	if !source.KeepsReplica || source.IsCreator || !reflect.DeepEqual(source.SalvagedLog, &damaged.Last) {
+	if !source.KeepsReplica || !source.IsCreator || !reflect.DeepEqual(source.SalvagedLog, &damaged.Last) {
 		t.Errorf("the damaged source has the part %+v", source)
 	}
 	if second.KeepsReplica || second.IsCreator || second.SalvagedLog != nil {

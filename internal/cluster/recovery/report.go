@@ -50,6 +50,15 @@ func (r Report) withEvidence(earlier Report) Report {
 	return r
 }
 
+// CopyRecoveryStates takes Replica.IsRecovered, which no disk has, from the report of the engine that the freeze has stopped.
+func (r Report) CopyRecoveryStates(running Report) {
+	for index, group := range running.Groups[:min(len(running.Groups), len(r.Groups))] {
+		if stored := r.Groups[index].Replica; stored != nil && group.Replica != nil {
+			stored.IsRecovered = group.Replica.IsRecovered
+		}
+	}
+}
+
 // GroupReport is what one node stores about one group.
 type GroupReport struct {
 	// Descriptor is the newest committed one that the node knows.
@@ -71,6 +80,8 @@ type Replica struct {
 	// MayLackEntries reports a replica that is blank or has a damaged log, and so may lack entries that it acknowledged.
 	MayLackEntries      bool
 	IsCheckpointDamaged bool
+	// IsRecovered reports that the replica had caught up with its group since the node's last start.
+	IsRecovered bool
 }
 
 func (r *Replica) isIntact() bool { return !r.MayLackEntries && !r.IsCheckpointDamaged }

@@ -20,7 +20,8 @@ type Request struct {
 	Lost []ident.NodeID
 	// Preferred has the nodes of the side to keep, for each group whose replicas have different generations.
 	Preferred []ident.NodeID
-	// AcceptsLoss allows a plan that may lose commits, and AllowsApply only one that loses none.
+	// AcceptsLoss allows a plan that may lose commits, and AllowsApply only one that loses none unless a disk of
+	// GroupPlan.Assumed is old. With AcceptsLoss, the plan assumes no disk to be current.
 	AcceptsLoss, AllowsApply bool
 	// EmptyGroups has the groups that a plan may start again without data.
 	EmptyGroups []ident.GroupID
@@ -191,7 +192,7 @@ func (c *command) restartCommand() (Result, error) {
 // were committed after the reports of the replicas, so only later reports of those replicas can show a loss.
 func (c *command) computePreview(reports []Report) (*Plan, error) {
 	plan, err := ComputePlan(c.layout, reports, c.request)
-	if err != nil || !slices.ContainsFunc(plan.Groups, func(group GroupPlan) bool { return group.Loss.Witness != 0 }) {
+	if err != nil || !slices.ContainsFunc(plan.Groups, func(group GroupPlan) bool { return group.MayLoseCommits }) {
 		return plan, err
 	}
 	later, _, err := c.inspectNodes()

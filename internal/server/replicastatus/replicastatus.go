@@ -73,7 +73,7 @@ func ConvertRecovery(layout *topology.Topology, result recovery.Result) *adminv1
 	}
 	response := &adminv1.RecoverResponse{
 		Generation: plan.Generation.String(), IsApplied: result.IsApplied, MayLoseCommits: plan.MayLoseCommits(),
-		AbandonedGeneration: plan.Abandoned.String(),
+		AbandonedGeneration: plan.Abandoned.String(), AssumedNodes: layout.GetNodeNames(plan.ListAssumedNodes()),
 	}
 	for _, group := range plan.Groups {
 		voters := layout.GetNodeNames(group.Descriptor.Voters)
