@@ -35,7 +35,7 @@ That still left a frozen node in 4 of 24 rounds, because a node whose engine was
 
 | faults | runs | required result |
 | --- | --- | --- |
-| Partitions, kills, power failures and empty disks; `recover` interrupted by kills or overlapped; kills during `discard`; clock steps of up to an hour in 7 runs | 23, of up to 3 recoveries | Without `--accept-loss`, no booking or slot is lost. With it, each lost booking of an intact disk is in an export. |
+| Partitions, kills, power failures and empty disks; `recover` interrupted by kills or overlapped; kills during `discard`; clock steps of up to an hour in 7 runs | 29, of up to 3 recoveries; 6 with relays | Without `--accept-loss`, no booking or slot is lost. With it, each lost booking of an intact disk is in an export. |
 | Lossy recoveries after lagging replicas, delays, emptied groups or two old disks, also two in a row and with kills after the plan | 47 | Each of about 6,800 partly installed transactions lies in a gap at one of its shards. |
 | Recoveries on both sides that then meet; lost nodes that are removed before they return | 1 each | The sides stop, `status --check` fails, and the exports have every booking that is given up. |
 | Kills while a replica is set aside | 4 | The export has every record of the replica. |
@@ -55,4 +55,4 @@ The tests that replace those of the dated recovery were sampled by fault. They r
 - Two runs with a clock step never became healthy. `status` was right to report that clock, which the script had not set back.
 - A second recovery from a source that lacks the first one's minimum log looked like a silent loss. The planner already reported it.
 
-**Not checked on processes:** relays, a full or damaged disk during a recovery, and clusters of over 8 nodes.
+**Not checked on processes:** a full or damaged disk during a recovery, and clusters of over 8 nodes.
