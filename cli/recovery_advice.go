@@ -27,7 +27,11 @@ func fetchRecoveryAdvice(ctx context.Context, planner recoveryPlanner, status *a
 	if len(lost) > 0 {
 		command += " --lost " + strings.Join(lost, ",")
 	}
-	if len(silent) > 0 {
+	// A frozen node serves again only after a recovery, whichever nodes start.
+	isFrozen := func(node *adminv1.NodeStatus) bool { return node.Directory.GetPhase() == "frozen" }
+	if len(silent) > 0 && slices.ContainsFunc(status.Nodes, isFrozen) {
+		condition = "repeat the interrupted recovery, and omit from --lost each node that you can start first: "
+	} else if len(silent) > 0 {
 		condition = "first start " + strings.Join(silent, ", ") + ", which loses nothing; if you cannot, "
 	}
 	hasDispute := func(node *adminv1.NodeStatus) bool { return len(admin.ListDisputedGroups(node)) > 0 }

@@ -50,6 +50,9 @@ func TestRecoveryAdviceNamesOneCommand(t *testing.T) {
 		{nodes: nodes{refusing, newNode("b", "stopped", 0), newNode("c", "stopped", 1), newNode("d", "frozen", 0)},
 			plan: lossy, expected: "`fencetx recover --lost b --accept-loss --accept-empty g` " +
 				"continues the waiting groups, and may lose commits"},
+		{nodes: nodes{refusing, newNode("c", "frozen", 0)}, unreachable: []*adminv1.UnreachableNode{{Name: "b"}},
+			plan: lossless, expected: "repeat the interrupted recovery, and omit from --lost each node that you can start " +
+				"first: `fencetx recover --lost b --apply` continues the waiting groups, and loses no commit"},
 		{nodes: nodes{serving, disputed}, expected: "`fencetx recover --from NODE,... --accept-loss` " +
 			"continues the waiting groups, and may lose commits: no plan"},
 	} {
