@@ -23,11 +23,15 @@ import (
 
 // proposeChange bypasses the controller's checks, and returns the error of the transaction.
 func (s *scenario) proposeChange(previous *topology.Topology, change topology.Change) *txerror.Error {
+	return s.proposeChangeAt(1, previous, change)
+}
+
+func (s *scenario) proposeChangeAt(node ident.NodeID, previous *topology.Topology, change topology.Change) *txerror.Error {
 	if change.Kind == topology.ChangeAddSite && !change.HasCreators() {
 		change.Creators = s.selectCreators(change.ReplicaSites)
 	}
 	arguments := append([]byte{byte(previous.GetVersion())}, topologyrecord.EncodeChanges(append(slices.Clip(previous.Changes), change))...)
-	return s.waitForResponse(s.GetNode(1).Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: membership.ProcedureName, Arguments: arguments})).Err
+	return s.waitForResponse(s.GetNode(node).Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: membership.ProcedureName, Arguments: arguments})).Err
 }
 
 // selectCreators returns the first nodes of replicaSites, and the last node of the initial sites.
@@ -112,11 +116,11 @@ func TestMoveBeforeItIsDurable(t *testing.T) {
 	s.waitUntil("the recovery", func() bool { return added.GetEngine().GetStatus().IsReady })
 }
 
-// The replicas of site 4 log entries that name the groups of a new site, and then lose the version that added it.
-func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
-	t.Parallel()
+// loseAddedSite makes the replicas of site 4 log entries that name the groups of a new site, and then lose the version
+// that added it. They are cut off until the call of restoreLinks.
+func loseAddedSite(s *scenario) (restoreLinks func()) {
 	const addedSite = siteCount + 1
-	s, replicas := startScenario(t, protocol.NewSettings()), []ident.NodeID{3, 4, 5}
+	t, replicas := s.t, []ident.NodeID{3, 4, 5}
 	for _, id := range replicas {
 		s.GetNode(id).StallStore(time.Hour)
 	}
@@ -153,10 +157,43 @@ func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
 	if status := s.GetNode(4).GetEngine().GetStatus(); status.Topology.GetVersion() != 0 || !slices.ContainsFunc(status.Groups, isApplied) {
 		t.Fatalf("node 4 has version %d and the replicas %+v, expected version 0 and an applied log", status.Topology.GetVersion(), status.Groups)
 	}
-	for _, link := range links {
-		link.Restore()
+	return func() {
+		for _, link := range links {
+			link.Restore()
+		}
+		hasRestarted = true
 	}
-	hasRestarted = true
+}
+
+// After a forced recovery, a leader has a lock holder of a coordinator that its topology lacks. It waits until a node
+// starts with the deployment's cluster file, and the intent until that coordinator is recovered too.
+func TestRecoveredLogNamesAGroupThatTheTopologyLacks(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	loseAddedSite(s)
+	gateway := s.GetNode(4)
+	recoverWithout := func(lost ...ident.NodeID) {
+		if result, err := gateway.Recover(gateway.NewAcceptingRequest(lost)); err != nil || !result.IsApplied {
+			t.Fatalf("the recovery without nodes %v has the result %+v and the error %v", lost, result, err)
+		}
+	}
+	recoverWithout(1, 2, 6, 7)
+	s.waitUntil("a lock holder", func() bool { return len(gateway.GetEngine().GetStatus().Coordinators) > 0 })
+	s.RunFor(10 * time.Second)
+	restarted := s.GetNode(5)
+	restarted.SetClusterFile(s.topology)
+	restarted.Crash(false)
+	restarted.Start()
+	s.commitTransaction(4, func(root *activity.Activity) error { return s.writeCounter(root, 4, "z", 1) })
+	recoverWithout(1, 2, 6, 7, siteCount+1)
+	s.requireCounter(4, 4, "y", 0)
+}
+
+func TestLogNamesAGroupThatTheStoredTopologyLacks(t *testing.T) {
+	t.Parallel()
+	const addedSite = siteCount + 1
+	s := startScenario(t, protocol.NewSettings())
+	loseAddedSite(s)()
 	var x, y int64
 	s.commitTransaction(4, func(root *activity.Activity) (err error) {
 		if x, err = s.readCounter(root, addedSite, "x"); err == nil {
@@ -252,18 +289,49 @@ func TestReplacedInitialVoterDeletesReplicas(t *testing.T) {
 // beside nodes that lack the site too. It must not take the change for the creation of the shard.
 func TestOldDiskSeesCreationAgain(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, protocol.NewSettings())
-	follower, staleNodes := s.GetNode(5), []ident.NodeID{6, 7}
+	checkOldDiskSeesNoCreation(startScenario(t, protocol.NewSettings()), []ident.NodeID{6, 7}, func() {})
+}
+
+// The node that lacks the site is the deposed leader of shard 1, which resumes beside the follower, or pauses again.
+func TestOldDiskSeesCreationBesideDeposedLeader(t *testing.T) {
+	t.Parallel()
+	for name, hasSecondPause := range map[string]bool{"one pause": false, "two pauses": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, protocol.NewSettings())
+			leader := s.GetNode(1)
+			leader.Pause()
+			checkOldDiskSeesNoCreation(s, []ident.NodeID{1}, func() {
+				s.RunFor(3 * time.Second)
+				leader.Resume()
+				if hasSecondPause {
+					s.RunFor(150 * time.Millisecond)
+					leader.Pause()
+					s.RunFor(2 * time.Second)
+					leader.Resume()
+				}
+			})
+		})
+	}
+}
+
+// checkOldDiskSeesNoCreation adds a site without staleNodes. afterRestart runs while the follower reaches only those.
+func checkOldDiskSeesNoCreation(s *scenario, staleNodes []ident.NodeID, afterRestart func()) {
+	t, follower := s.t, s.GetNode(5)
+	isStale := func(id ident.NodeID) bool { return slices.Contains(staleNodes, id) }
+	currentNodes := slices.DeleteFunc([]ident.NodeID{1, 2, 4, 6, 7}, isStale)
 	s.RunFor(time.Second)
 	oldDisk := follower.CloneDisk()
 	for _, id := range staleNodes {
-		s.applyToLinks((*harness.Link).Cut, id, 1, 2, 3, 4, 5)
+		s.applyToLinks((*harness.Link).Cut, id, append([]ident.NodeID{3, 5}, currentNodes...)...)
 	}
 	s.RunFor(4 * time.Second)
 	change := topology.Change{Kind: topology.ChangeAddSite, Site: "added", Node: "source", ShardCount: 1, CoordinatorCount: 1, ReplicaSites: [...]string{"site-5", "site-3"}}
 	change.Creators = s.selectCreators(change.ReplicaSites)
 	change.Creators[2] = s.GetNode(4).GetEngine().GetStatus().Creator
-	if err := s.proposeChange(s.topology, change); err != nil {
+	// The gateway may still route to a deposed leader, so a transaction with retries goes first.
+	s.commitTransaction(currentNodes[0], func(root *activity.Activity) error { return s.writeCounter(root, 1, "x", 1) })
+	if err := s.proposeChangeAt(currentNodes[0], s.topology, change); err != nil {
 		t.Fatal(err)
 	}
 	s.waitUntil("the new version", func() bool { return follower.GetEngine().GetTopology().GetVersion() > 0 })
@@ -278,14 +346,15 @@ func TestOldDiskSeesCreationAgain(t *testing.T) {
 	source.Crash(true)
 	follower.Crash(true)
 	follower.ReplaceDisk(oldDisk)
-	s.applyToLinks((*harness.Link).Cut, follower.GetID(), 1, 2, 4)
+	s.applyToLinks((*harness.Link).Cut, follower.GetID(), currentNodes...)
 	s.applyToLinks((*harness.Link).Restore, follower.GetID(), staleNodes...)
 	follower.Start()
+	afterRestart()
 	s.RunFor(12 * time.Second)
 	if version := follower.GetEngine().GetTopology().GetVersion(); version != 0 {
 		t.Fatalf("the follower has topology version %d, expected 0", version)
 	}
-	s.applyToLinks((*harness.Link).Restore, follower.GetID(), 1, 2, 4)
+	s.applyToLinks((*harness.Link).Restore, follower.GetID(), currentNodes...)
 	s.RunFor(10 * time.Second)
 
 	status := follower.GetEngine().GetStatus()

@@ -233,10 +233,14 @@ func TestUnannouncedCoordinatorCommitsEvent(t *testing.T) {
 	s := newScenario(t, withAddedCoordinator)
 	s.restartEmpty()
 	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.getStatus(nodeB).Instance.IsValid() }), "B has not joined")
-	// A first leader needs the evidence of every node, so the partition starts only when B serves.
-	isServing := func() bool { return s.getStatus(nodeB).Progress[coordinatorB].LastServedTerm != 0 }
-	s.requireSetup(s.runUntil(progressTimeout, isServing), "B does not serve")
+	// A first leader needs the evidence of every node. That of X reaches B last, after the start of the partition.
+	releaseEvidence := s.holdLinks(nodeB, nodeX)
+	s.requireSetup(s.runUntil(progressTimeout, func() bool {
+		return s.getStatus(nodeA).Progress[coordinatorA].LastServedTerm != 0 &&
+			slices.Equal(s.getStatus(nodeB).Progress[coordinatorB].AwaitedWitnesses, []ident.NodeID{nodeX})
+	}), "A does not serve, or B waits for other nodes than X")
 	s.partitionNode(nodeB, nodeA)
+	releaseEvidence()
 	s.waitUntilSettled()
 	var expected []string
 	if s.waitForResponse(s.submitEvent(nodeB, "early", 0)).Err == nil {
