@@ -49,8 +49,10 @@ That still left a frozen node in 4 of 24 rounds, because a node whose engine was
 The regression scripts of the bugs of 9e281f6 pass, with `bootstrap` and `--lost` added to their set-up. Two cannot: one recovers a single node, which is now refused, and one had an outdated set-up before.
 The tests that replace those of the dated recovery were sampled by fault. They run the same clock, pause and delay faults, and require that the other side stops and keeps its log.
 
-Three changed tests were weaker, and were repaired:
+These checks had become weaker, and were repaired. Running every mutant of `test/hazards` found the first two.
 
+- Fence clocks now start at the bootstrap, 106 ms into a simulation, so three tests that allow a clock to lead by 1 ms allowed 107 ms. They now measure from the clocks' origin.
+- The mutant of `TestWaitingLeaderRefusesRecovery` edited a status that `recover` no longer reads. It now removes the exemption of lost nodes.
 - `TestUnannouncedCoordinatorCommitsEvent` no longer caught its mutant, because the announcement preceded the partition. The last witness's evidence now arrives during the partition.
 - Without `declare-current`, no test had a leader restore a lock of a group that its topology lacks. `TestRecoveredLogNamesAGroupThatTheTopologyLacks` gets there by a recovery.
   That shard waits for a node with the deployment's cluster file, and `status` has no advice for it. Every remaining node must have lost the change from its store, and kept its log.

@@ -53,7 +53,7 @@ func (s *scenario) requireClocksFollowRealTime(duration time.Duration) {
 	s.t.Helper()
 	s.runUntil(duration, func() bool {
 		for _, node := range s.cluster.GetNodes() {
-			if lead := time.Duration(s.getNow(node.GetID())) - s.cluster.GetTime(); lead > time.Millisecond {
+			if lead := s.clockOrigin + time.Duration(s.getNow(node.GetID())) - s.cluster.GetTime(); lead > time.Millisecond {
 				s.t.Errorf("the fence clock of node %d is %s ahead of real time", node.GetID(), lead)
 			}
 		}

@@ -62,6 +62,8 @@ type scenario struct {
 	actors  []*actor
 	// cutLinks has one element for each Cut that has not been restored.
 	cutLinks []*harness.Link
+	// clockOrigin is the simulated time at which the fence clocks read 0. They start at the bootstrap.
+	clockOrigin time.Duration
 }
 
 type option func(*harness.Config)
@@ -129,6 +131,10 @@ func newScenario(t *testing.T, options ...option) *scenario {
 		node.Start()
 	}
 	s.waitUntilSettled()
+	s.clockOrigin = s.cluster.GetTime()
+	for _, node := range s.cluster.GetNodes() {
+		s.clockOrigin = min(s.clockOrigin, s.cluster.GetTime()-time.Duration(s.getNow(node.GetID())))
+	}
 	return s
 }
 
