@@ -514,6 +514,8 @@ func TestTruncationPrecedesDeletion(t *testing.T) {
 		node.disk.PublishBatch()
 		c.runStep()
 	}
+	// A truncation first waits for a copy of the incarnation table.
+	c.waitUntil("no copy of the incarnation table is pending", func() bool { return node.host.incarnations.copyPosition == 0 })
 	// A log discards truncated records at its next truncation.
 	node.disk.GetLog().Truncate(node.host.wal.durablePosition + 2)
 	c.restartNode(3, node.disk.Clone())
