@@ -133,7 +133,6 @@ func TestUnfinishedRecoveryKeepsTheChosenSide(t *testing.T) {
 	}{
 		{"412e638-sole-voter.zip", firstNode, "recovered", 1, "common"},
 		{"412e638-superseded.zip", firstNode, "recovered", 1, "common"},
-		{"412e638-conflict.zip", secondNode, "omitted", 0, "recovered"},
 		{"412e638-two-sides.zip", firstNode, "recovered", 1, "omitted"},
 		{"412e638-two-sides.zip", secondNode, "omitted", 0, "recovered"},
 	} {
@@ -145,6 +144,14 @@ func TestUnfinishedRecoveryKeepsTheChosenSide(t *testing.T) {
 			c.discardReplicas(test.setAsideIndex, test.setAsidePrefix)
 		})
 	}
+}
+
+func TestUnfinishedRecoveryKeepsTheOmittedSide(t *testing.T) {
+	t.Parallel()
+	c := openRecoveryFixture(t, "412e638-conflict.zip")
+	c.chooseSide(secondNode)
+	c.checkBookings("common", "omitted")
+	c.discardReplicas(0, "recovered")
 }
 
 func TestStoredSoleVoterContinuesWithoutLoss(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -118,6 +119,13 @@ func TestWaitingLeaderRefusesRecovery(t *testing.T) {
 	s.restartNode(nodeZ)
 	s.runFor(progressTimeout)
 	s.recoverAt(nodeZ)
+	readRecord := func(a *activity.Activity) error {
+		_, err := a.Access(a.GetContext(), x.shard, x.newGet())
+		return err
+	}
+	if response := s.retryTransaction(progressTimeout, readRecord); response.Err != nil {
+		t.Fatalf("a read fails after the recovery: %v", response.Err)
+	}
 	s.requireCommittedValue(1, x)
 }
 
