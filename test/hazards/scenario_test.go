@@ -130,11 +130,8 @@ func newScenario(t *testing.T, options ...option) *scenario {
 	for _, node := range s.cluster.GetNodes() {
 		node.Start()
 	}
+	s.measureClockOrigin()
 	s.waitUntilSettled()
-	s.clockOrigin = s.cluster.GetTime()
-	for _, node := range s.cluster.GetNodes() {
-		s.clockOrigin = min(s.clockOrigin, s.cluster.GetTime()-time.Duration(s.getNow(node.GetID())))
-	}
 	return s
 }
 
@@ -203,6 +200,20 @@ func (s *scenario) waitUntilSettled() {
 	isUnsettled := func(node *harness.Node) bool { return !node.GetEngine().GetStatus().IsSettled }
 	isSettled := s.runUntil(progressTimeout, func() bool { return !slices.ContainsFunc(s.cluster.GetNodes(), isUnsettled) })
 	s.requireSetup(isSettled, "a group is not led by its home node after %s", progressTimeout)
+}
+
+// measureClockOrigin runs until a node has settled. A node's reading is current only right after that node has run.
+func (s *scenario) measureClockOrigin() {
+	s.clockOrigin = progressTimeout
+	s.runUntil(progressTimeout, func() (isSettled bool) {
+		for _, node := range s.cluster.GetNodes() {
+			if status := s.getStatus(node.GetID()); status.Instance.IsValid() {
+				s.clockOrigin = min(s.clockOrigin, s.cluster.GetTime()-time.Duration(status.Now))
+				isSettled = isSettled || status.IsSettled
+			}
+		}
+		return isSettled
+	})
 }
 
 func (s *scenario) getStatus(node ident.NodeID) engine.Status {
