@@ -101,7 +101,7 @@ func (t *tree) prepareReply() {
 	a := &t.top
 	t.isReplyPending = true
 	if !t.isFresh() {
-		t.busyTime += t.runtime.env.Clock.GetElapsed()
+		t.finishBusyTime()
 	}
 	if t.hasWritten && t.residency.HasVoted() {
 		// The vote of an earlier call covers these writes too.
@@ -123,6 +123,12 @@ func (t *tree) prepareReply() {
 	if len(a.payload) > link.MaxUnlimitedBytes {
 		t.chargeOutputBytes(len(a.payload))
 	}
+}
+
+// finishBusyTime stops the stopwatch for good. The caller would subtract a clock step from its lowest round trip.
+func (t *tree) finishBusyTime() {
+	localClock := t.runtime.env.Clock
+	t.busyTime = localClock.DiscardIfJumped(t.busyTime + localClock.GetElapsed())
 }
 
 // directReplyFlags are the flags with which a call's reply may be left to the shard.
@@ -195,13 +201,15 @@ func (t *tree) sendReply() {
 		return
 	}
 
+	if t.isFresh() {
+		// Admission control would take the wait for the read index for queueing, because other reads have none.
+		t.finishBusyTime()
+	}
 	reply := &r.reply
 	reply.Activity, reply.Status, reply.HasWrites, reply.BusyTime = a.getID(), protocol.ReplySucceeded, a.hasWrites, t.busyTime
 	reply.Participants, reply.Failures, reply.Result, reply.Err = reply.Participants[:0], nil, a.payload, a.err
 	reply.Writers, reply.Events, reply.TimeoutAt = nil, nil, t.timeoutAt
 	if t.isFresh() {
-		// Admission control would take the wait for the read index for queueing, because other reads have none.
-		reply.BusyTime += r.env.Clock.GetElapsed()
 		reply.Writers = *t.getWriters()
 	}
 	own := protocol.Participant{Shard: t.shard, Flags: protocol.ParticipantInView}

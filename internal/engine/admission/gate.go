@@ -144,8 +144,9 @@ func (g *Gate) Acknowledge(group ident.GroupID, sequence uint32) {
 }
 
 // ObserveCall records the overhead of a call or a probe: its duration without the time that it ran or waited for locks.
+// It ignores a negative overhead, which shows that the callee's clock has stepped or is fast.
 func (g *Gate) ObserveCall(group ident.GroupID, node ident.NodeID, class Class, overhead time.Duration) {
-	if w := g.findWindow(group); w != nil && w.node == node {
+	if w := g.findWindow(group); w != nil && w.node == node && overhead >= 0 {
 		w.estimator.addSample(class, overhead)
 	}
 }

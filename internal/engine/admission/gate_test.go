@@ -148,3 +148,16 @@ func TestQueueRefusesScarceWaitersAlone(t *testing.T) {
 		t.Errorf("the first ordinary refusal has the retry hint %s, expected %s", hint, minRetryAfter)
 	}
 }
+
+func TestNegativeOverheadKeepsTheRoundTrip(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	g := newTestGate()
+	w := g.activateWindow(1, 1)
+	for _, overhead := range []time.Duration{roundTrip, -10 * time.Millisecond, roundTrip} {
+		g.ObserveCall(1, 1, Class{}, overhead)
+		g.runFor(2*estimateInterval, false)
+	}
+	if w.estimator.roundTrip != roundTrip || w.estimator.delay != 0 {
+		t.Fatalf("round trip %s and delay %s, expected %s and 0", w.estimator.roundTrip, w.estimator.delay, roundTrip)
+	}
+}

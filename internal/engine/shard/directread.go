@@ -150,8 +150,8 @@ func (read *directRead) continueRead(l *Leader, timestamp clock.Timestamp) {
 // finishDirectRead sends the result of read, after the fence check (rule F3). No revocation covers a snapshot.
 func (l *Leader) finishDirectRead(read *directRead, access *lock.Access) {
 	env, reply := l.env, &l.direct.reply
-	*reply = protocol.Reply{Activity: read.activity, BusyTime: env.Clock.GetElapsed() - read.arrivedAt, Err: access.Err,
-		Result: l.encodeResult(access.Value)}
+	busyTime := env.Clock.DiscardIfJumped(env.Clock.GetElapsed() - read.arrivedAt)
+	*reply = protocol.Reply{Activity: read.activity, BusyTime: busyTime, Err: access.Err, Result: l.encodeResult(access.Value)}
 	if access.Err != nil {
 		reply.Status = protocol.ReplyFailed
 	}

@@ -89,6 +89,15 @@ func (c *Clock) GetElapsed() time.Duration { return c.elapsed }
 // starts there is then too short.
 func (c *Clock) HasJumpedSince(elapsed time.Duration) bool { return c.jumpedAt > elapsed }
 
+// DiscardIfJumped returns duration, which ends now, or 0 if it includes a capped step. After a step of the monotonic
+// clock such a duration is longer than the real one.
+func (c *Clock) DiscardIfJumped(duration time.Duration) time.Duration {
+	if c.HasJumpedSince(c.elapsed - duration) {
+		return 0
+	}
+	return duration
+}
+
 // Tick returns a reading above every earlier one.
 func (c *Clock) Tick() Timestamp {
 	c.now++

@@ -343,3 +343,16 @@ func TestRestartedNodeCatchesUpAtOnce(t *testing.T) {
 	c.requireRealRate(c.nodes[0], tickInterval, 0)
 	c.requireLevel(c.nodes[2], 0)
 }
+
+func TestDurationWithCappedStepIsDiscarded(t *testing.T) {
+	node := newCluster(t, 1, false).nodes[0]
+	for _, step := range []time.Duration{time.Hour, time.Millisecond} {
+		node.monotonic += step
+		node.Update()
+	}
+	for duration, expected := range map[time.Duration]time.Duration{time.Millisecond: time.Millisecond, time.Millisecond + maxStep: 0} {
+		if actual := node.DiscardIfJumped(duration); actual != expected {
+			t.Errorf("DiscardIfJumped(%s) = %s 1 ms after a capped step, expected %s", duration, actual, expected)
+		}
+	}
+}
