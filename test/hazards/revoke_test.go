@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
@@ -147,5 +148,36 @@ func TestWoundReleasesLocally(t *testing.T) {
 	first, reader := root.readRecord(x), root.callShard(shardY)
 	s.partitionNode(nodeA, nodeY)
 	s.commitWaitingWriter(x, y)
+	s.requireConsistentView(first, reader.tryRead(y))
+}
+
+func TestLostOperationDelaysRelease(t *testing.T) {
+	s := newScenario(t)
+	root, revocationCount := s.beginRoot(nodeA), s.getStatus(nodeA).Revocations
+	s.holdLinks(nodeA, nodeX)
+	root.startAccess(x, x.newPut(1))
+	s.runFor(2 * deliveryDelay)
+	s.crashNode(nodeX)
+	s.requireSetup(s.waitForResponse(root.request).Err != nil, "the transaction has survived the loss of its call")
+	s.requireReleasedWithin(deadline/2, x)
+	if count := s.getStatus(nodeA).Revocations - revocationCount; count != 0 {
+		t.Fatalf("the release took %d of the limited revocations, expected 0", count)
+	}
+}
+
+func TestLostFallbackIsNotAwaited(t *testing.T) {
+	s := newScenario(t)
+	s.commitWriter(z)
+	root, fallback, get := s.beginRoot(nodeA), s.newActor(), z.newGet()
+	first := root.readRecord(x)
+	var arguments wire.Writer
+	protocol.PutOperation(&arguments, &get)
+	arguments.PutByte(protocol.FallbackMarker)
+	root.activity.StartCall(activity.Call{Shard: shardZ, IsSequence: true, Procedure: scriptProcedure,
+		Arguments: append(arguments.Data, s.registerBody(fallback.runBody)...)})
+	reader := fallback.waitUntilStarted().callShard(shardY)
+	s.restartNode(nodeZ)
+	root.abortTransaction()
+	s.commitWriter(x, y)
 	s.requireConsistentView(first, reader.tryRead(y))
 }

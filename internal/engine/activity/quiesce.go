@@ -126,9 +126,18 @@ func (c *Child) handleLoss(cause *txerror.Error) {
 	} else {
 		t.fenceTree(cause)
 	}
+	if c.isRunning() && !c.mayRunProcedure() && t.root != nil && t.root.state == rootAborting {
+		// Only the root could receive what the call reads, so the release need not wait for it (rule F5).
+		c.abandonCall(cause)
+	}
 	if t.top.runningCount > 0 && t.top.err != nil {
 		t.handleStall(cause)
 	}
+}
+
+// mayRunProcedure is false for a prepare, an operation, and a sequence without a fallback.
+func (c *call) mayRunProcedure() bool {
+	return c.procedure != "" || c.isProcedure() && c.flags&protocol.CallPrepareOnly == 0
 }
 
 // handleStall reports that a failed tree cannot finish before a quiesce time, so that its ancestors need not wait for it.
