@@ -97,7 +97,7 @@ type Settings struct {
 	// FeedRetention and FeedRetentionBytes bound the changes that one coordinator keeps, whichever is reached first.
 	FeedRetention      time.Duration
 	FeedRetentionBytes int64
-	// CacheBytes bounds the unlocked records that one shard leader keeps in memory.
+	// CacheBytes bounds the unlocked records that one shard leader keeps in memory. A follower keeps up to half as many.
 	CacheBytes int
 	// VersionBytes bounds the replaced values that one shard leader keeps. Above it, old snapshots are refused sooner.
 	VersionBytes int

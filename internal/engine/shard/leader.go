@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -120,7 +121,8 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group), inheritedLease: replica.lease,
 		origins: make([]*origin, len(env.Topology.Groups)+1)}
 	l.loads.byRecord = map[*lock.Record]*pendingLoad{}
-	l.versions.oldest = env.Clock.GetNow()
+	// The records are those of every timestamp from the last entry on, apart from the writes of prepared transactions.
+	l.versions.oldest = cmp.Or(replica.appliedReading, env.Clock.GetNow())
 	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
 	l.table.ShardName = l.getName()
 	l.table.Limits = env.Settings.ShardLimits

@@ -46,6 +46,8 @@ type Replica struct {
 	// appliedTerm is that of the last entry, and succession is zero unless that entry has a recordHandover.
 	appliedTerm uint64
 	succession  succession
+	// appliedReading is the highest clock reading of an applied entry or checkpoint. No applied commit is later.
+	appliedReading clock.Timestamp
 
 	leader    *Leader
 	successor ident.NodeID
@@ -147,6 +149,7 @@ func (s *Replica) Apply(term uint64, data []byte) error {
 
 func (s *Replica) applyRecords(data []byte) error {
 	reading, err := replication.Read(s.env, data, s.applyRecord)
+	s.appliedReading = max(s.appliedReading, reading)
 	s.transactions.isRunOpen = false
 	s.transactions.applyDeferred(reading.Add(-replication.DeferralPeriod))
 	return err
@@ -235,14 +238,11 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	return append(state, w.Data), s.env.Indexes.ExtendCheckpoint(s.store.beginCheckpoint(), s.store.checkpointed)
 }
 
-// EndCheckpoint implements consensus.Machine.
+// EndCheckpoint implements consensus.Machine. A follower keeps the recent writes too, so that after a takeover it
+// need not read the busy records from the store.
 func (s *Replica) EndCheckpoint() {
-	maxBytes := 0
-	if s.leader != nil {
-		maxBytes = s.env.Settings.CacheBytes / 2
-	}
 	// A Pin reads the blocks of the write sets in several steps.
-	s.store.endCheckpoint(maxBytes, s.leader == nil || len(s.leader.views) == 0)
+	s.store.endCheckpoint(s.env.Settings.CacheBytes/2, s.leader == nil || len(s.leader.views) == 0)
 }
 
 // BecomeLeader implements consensus.Machine.
