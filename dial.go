@@ -36,7 +36,8 @@ type ClientConfig struct {
 	// TLS configures https URLs further. It may be nil.
 	TLS *tls.Config
 	// FailureTimeout is how long a node may stay silent before the Client fails over to another. It
-	// does not limit a request, because a working node answers probes. The default is 2 seconds.
+	// does not limit a request, because a working node answers probes. The default is 2 seconds. New requests,
+	// and pending ones that can be repeated safely, leave a silent node after about 300 ms.
 	FailureTimeout time.Duration
 }
 

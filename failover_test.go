@@ -114,6 +114,45 @@ func testSilentNode(t *testing.T) {
 		}
 		checkCounters(ctx, t, client, map[fencetx.Key]int64{key: 1})
 	})
+	for _, test := range []struct {
+		name     string
+		options  []fencetx.RunOption
+		isEarly  bool
+		expected error
+	}{
+		{"snapshot", []fencetx.RunOption{fencetx.WithSnapshot()}, true, nil},
+		{"idempotent", []fencetx.RunOption{fencetx.WithIdempotent()}, true, nil},
+		{"caller repeats", []fencetx.RunOption{fencetx.WithCallerRepeat()}, true, fencetx.ErrOutcomeUnknown},
+		{"last attempt", []fencetx.RunOption{fencetx.WithIdempotent(), fencetx.WithMaxAttempts(1)}, false, fencetx.ErrOutcomeUnknown},
+		{"not idempotent", nil, false, fencetx.ErrOutcomeUnknown},
+	} {
+		virtualtest.RunStep(t, test.name, func(t *testing.T) {
+			client, p := dialThroughProxy(t)
+			p.isMuted.Store(true)
+			start := time.Now()
+			_, err := echoProcedure.Run(ctx, client, nil, test.options...)
+			if !errors.Is(err, test.expected) {
+				t.Errorf("error is %v, expected %v", err, test.expected)
+			}
+			// The node's silence must not delay a new request either.
+			_, err = echoProcedure.Run(ctx, client, nil)
+			requireNoError(t, err)
+			if elapsed := time.Since(start); elapsed < failureTimeout != test.isEarly {
+				t.Errorf("two requests took %s with FailureTimeout %s, expected an early failover: %t", elapsed, failureTimeout, test.isEarly)
+			}
+		})
+	}
+	virtualtest.RunStep(t, "no substitute", func(t *testing.T) {
+		p := startProxy(t, cluster.GetURL(0))
+		client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url}, DisableDiscovery: true, FailureTimeout: failureTimeout})
+		p.isMuted.Store(true)
+		start := time.Now()
+		_, err := echoProcedure.Run(ctx, client, nil, fencetx.WithCallerRepeat())
+		checkError(t, err, fencetx.ErrOutcomeUnknown)
+		if elapsed := time.Since(start); elapsed < failureTimeout {
+			t.Errorf("the client gave up its only node after %s, expected FailureTimeout %s", elapsed, failureTimeout)
+		}
+	})
 	virtualtest.RunStep(t, "lost operation", func(t *testing.T) {
 		_, second, third := newKeys(t)
 		client, p := dialThroughProxy(t)

@@ -68,7 +68,7 @@ func WithLongRunning() CallOption {
 type RunOption func(runSettings) runSettings
 
 type runSettings struct {
-	isSnapshot, isIdempotent, hasIdempotencyKey, isManualRenewal bool
+	isSnapshot, isIdempotent, hasIdempotencyKey, isManualRenewal, isRepeatedByCaller bool
 
 	minTimestamp          Timestamp
 	maxStaleness, timeout time.Duration
@@ -121,6 +121,13 @@ func WithIdempotent() RunOption {
 	return func(s runSettings) runSettings { s.isIdempotent = true; return s }
 }
 
+// WithCallerRepeat declares that the caller of Procedure.Run repeats the request after CodeOutcomeUnknown. Run then
+// returns that error once its node has been silent for about 300 ms and another answers, instead of waiting for
+// ClientConfig.FailureTimeout. A snapshot, and a transaction with WithIdempotent, leave a silent node as early.
+func WithCallerRepeat() RunOption {
+	return func(s runSettings) runSettings { s.isRepeatedByCaller = true; return s }
+}
+
 // WithMaxAttempts limits the attempts. The default, 0, retries until the context ends.
 func WithMaxAttempts(count int) RunOption {
 	return func(s runSettings) runSettings { s.maxAttempts = count; return s }
@@ -163,6 +170,11 @@ func applyOptions[Settings any, Option ~func(Settings) Settings](options []Optio
 	return settings
 }
 
+// isRepeatable reports whether another attempt follows if the response to the attempt with the given number is lost.
+func (s *runSettings) isRepeatable(attemptNumber int) bool {
+	return s.isRepeatedByCaller || (s.isSnapshot || s.isIdempotent) && attemptNumber != s.maxAttempts
+}
+
 // checkRanges validates the values that apply to every kind of transaction.
 func (s *runSettings) checkRanges() error {
 	switch {
@@ -184,8 +196,8 @@ func (s *runSettings) checkRanges() error {
 
 // checkInteractive validates the settings of Client.Begin and Client.RunTransaction.
 func (s *runSettings) checkInteractive() error {
-	if s.isSnapshot || s.hasIdempotencyKey {
-		return txerror.New(CodeInvalidArgument, "snapshot options and WithIdempotencyKey apply only to Procedure.Run")
+	if s.isSnapshot || s.hasIdempotencyKey || s.isRepeatedByCaller {
+		return txerror.New(CodeInvalidArgument, "snapshot options, WithCallerRepeat and WithIdempotencyKey apply only to Procedure.Run")
 	}
 	return s.checkRanges()
 }

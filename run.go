@@ -105,6 +105,7 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 		if deadline, ok := ctx.Deadline(); ok && settings.timeout == 0 {
 			request.Timeout = min(max(time.Until(deadline), 0), math.MaxInt64-timeoutMargin) + timeoutMargin
 		}
+		request.IsRepeatable = settings.isRepeatable(retries.failureCount + 1)
 		response := c.dispatcher.Dispatch(ctx, request)
 		hasTimestamp := response.Err == nil || response.Outcome == protocol.OutcomeRecorded
 		settings.recordAttempt(retries.failureCount+1, Timestamp(response.Timestamp), hasTimestamp)

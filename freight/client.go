@@ -235,10 +235,11 @@ func (c *Client) AdjustInventory(ctx context.Context, adjustmentID string, chang
 	return finishResult(result, err)
 }
 
-// runProcedure runs a read-write transaction, and records its timestamp and attempts in result.
+// runProcedure runs a read-write transaction, and records its timestamp and attempts in result. Its callers
+// repeat it after an unknown outcome.
 func runProcedure[In, Out any](ctx context.Context, c *Client, procedure *fencetx.Procedure[In, Out], input In, result *Result, options ...fencetx.RunOption) (Out, error) {
 	var info fencetx.RunInfo
-	options = append(append(make([]fencetx.RunOption, 0, 4), options...), fencetx.WithInfo(&info),
+	options = append(append(make([]fencetx.RunOption, 0, 5), options...), fencetx.WithInfo(&info), fencetx.WithCallerRepeat(),
 		fencetx.WithConflictTimeout(ConflictTimeout), fencetx.WithMaxRetryAfter(maxRetryAfter))
 	output, err := procedure.Run(ctx, c.cluster, input, options...)
 	result.Timestamp, result.AttemptCount = info.Timestamp, result.AttemptCount+info.AttemptCount

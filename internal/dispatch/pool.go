@@ -102,7 +102,7 @@ func (p *Pool) Dispatch(ctx context.Context, request protocol.Request) protocol.
 // delays requests only once. In place of a slow endpoint it returns any of the next substituteCount. So it does
 // in place of a failed home site, if request is a whole transaction.
 func (p *Pool) selectStream(ctx context.Context, request *protocol.Request, now time.Duration) (*stream, *txerror.Error) {
-	var fallback *stream
+	var fallback, suspect *stream
 	var skipCount int
 	var firstErr error
 	view := p.view.Load()
@@ -129,6 +129,8 @@ func (p *Pool) selectStream(ctx context.Context, request *protocol.Request, now 
 			}
 		}
 		switch {
+		case s.isSuspected.Load():
+			suspect = cmp.Or(suspect, s)
 		case s.isSlow.Load():
 			s.refreshSlowness(now)
 			fallback, skipCount = cmp.Or(fallback, s), drawSkipCount(request, len(view.endpoints)-index-1)
@@ -143,8 +145,8 @@ func (p *Pool) selectStream(ctx context.Context, request *protocol.Request, now 
 	switch {
 	case p.ctx.Err() != nil:
 		return nil, txerror.New(txerror.Canceled, "%v", errClosed)
-	case fallback != nil:
-		return fallback, nil
+	case fallback != nil || suspect != nil:
+		return cmp.Or(fallback, suspect), nil
 	case isCredentialsError(firstErr):
 		return nil, txerror.Convert(firstErr)
 	default:

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -21,8 +23,6 @@ import (
 )
 
 const (
-	// probesPerTimeout is the number of liveness checks within Config.FailureTimeout.
-	probesPerTimeout = 8
 	// The batch interval is the mean latency divided by latencyPerInterval, so that batching adds about
 	// 3% to the latency. Fewer than minBatchedRequests pending requests cannot fill a batch.
 	latencyPerInterval = 32
@@ -45,8 +45,7 @@ type stream struct {
 	ctx      context.Context
 	// cancel closes the connection.
 	cancel context.CancelCauseFunc
-	// hasReceived is set by any input and cleared by each liveness check.
-	hasReceived atomic.Bool
+	liveness
 	// announcedVersion is that of the node's description, as of its last frame.
 	announcedVersion atomic.Uint32
 	slowness
@@ -63,10 +62,11 @@ type stream struct {
 }
 
 type pendingRequest struct {
-	waiter    *waiter
-	kind      protocol.RequestKind
-	startTime time.Duration
-	endOffset int64
+	waiter       *waiter
+	kind         protocol.RequestKind
+	isRepeatable bool
+	startTime    time.Duration
+	endOffset    int64
 }
 
 // newStream returns a stream that is not connected yet. It ends with its pool.
@@ -92,6 +92,7 @@ func (s *stream) openConnection() (err error) {
 			err = context.Cause(s.ctx)
 		}
 	}()
+	startTime := s.endpoint.pool.getElapsed()
 	connection, err := upgradeConnection(s.ctx, s.endpoint)
 	if err != nil {
 		return err
@@ -106,6 +107,9 @@ func (s *stream) openConnection() (err error) {
 	if control&exchange.ControlDraining != 0 {
 		return errDrained
 	}
+	now := s.endpoint.pool.getElapsed()
+	s.connectDuration = now - startTime
+	s.lastFrameTime.Store(int64(now))
 	return proto.Unmarshal(payload, s.cluster)
 }
 
@@ -157,16 +161,21 @@ func (s *stream) runUntilClosed() {
 	pending := s.pending
 	s.pending = nil
 	s.mutex.Unlock()
-	unknown := newErrorResponse(txerror.OutcomeUnknown, "outcome unknown: connection to %s lost: %v", s.endpoint.url, context.Cause(s.ctx))
-	unavailable := newErrorResponse(txerror.Unavailable, "connection to %s lost: %v", s.endpoint.url, context.Cause(s.ctx))
-	for _, request := range pending {
+	failRequests(maps.Values(pending), fmt.Sprintf("connection to %s lost: %v", s.endpoint.url, context.Cause(s.ctx)))
+	goroutines.Wait()
+}
+
+// failRequests answers requests whose responses will not be read.
+func failRequests(requests iter.Seq[pendingRequest], cause string) {
+	unknown := newErrorResponse(txerror.OutcomeUnknown, "outcome unknown: %s", cause)
+	unavailable := newErrorResponse(txerror.Unavailable, "%s", cause)
+	for request := range requests {
 		if hasEffect(request.kind) {
 			request.waiter.deliver(unknown)
 		} else {
 			request.waiter.deliver(unavailable)
 		}
 	}
-	goroutines.Wait()
 }
 
 // stopRequests makes later requests use another stream, and returns the number of pending ones.
@@ -196,7 +205,10 @@ func (s *stream) dispatchRequest(ctx context.Context, request *protocol.Request,
 	if request.Kind != protocol.RequestRenew {
 		s.queuedOffset += int64(byteCount)
 	}
-	s.pending[id] = pendingRequest{waiter: w, kind: request.Kind, startTime: now, endOffset: s.queuedOffset}
+	// A large upload may itself delay the probes, and would do so at each node.
+	isRepeatable := request.IsRepeatable && byteCount < minUploadBytes
+	s.pending[id] = pendingRequest{waiter: w, kind: request.Kind, isRepeatable: isRepeatable, startTime: now,
+		endOffset: s.queuedOffset}
 	s.mutex.Unlock()
 	if request.Kind == protocol.RequestRenew && s.hasBacklog(offset) {
 		var bypass sync.WaitGroup
@@ -234,6 +246,7 @@ func (s *stream) receiveBatches() error {
 // deliverBatch returns the number of requests that remain pending.
 func (s *stream) deliverBatch(batch []byte) (int, error) {
 	now := s.endpoint.pool.getElapsed()
+	s.lastFrameTime.Store(int64(now))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	pendingCount := len(s.pending)
@@ -255,29 +268,4 @@ func (s *stream) deliverBatch(batch []byte) (int, error) {
 		s.queue.SetInterval(s.meanLatency / latencyPerInterval)
 	}
 	return len(s.pending), err
-}
-
-// checkLiveness closes the stream if the node stays silent while requests are pending. It counts
-// ticks instead of time, so that a pause of this process does not look like a silent node.
-func (s *stream) checkLiveness() {
-	timeout := s.endpoint.pool.config.FailureTimeout
-	ticker := time.NewTicker(timeout / probesPerTimeout)
-	defer ticker.Stop()
-	for probeCount := 0; probeCount <= probesPerTimeout; {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		s.mutex.Lock()
-		isIdle := len(s.pending) == 0
-		s.mutex.Unlock()
-		if s.hasReceived.Swap(false) || isIdle {
-			probeCount = 0
-			continue
-		}
-		probeCount++
-		s.queue.RequestBatch()
-	}
-	s.cancel(newSilenceError(timeout))
 }

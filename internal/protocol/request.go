@@ -97,6 +97,8 @@ type Request struct {
 	Operation    Operation
 	// IsLongRunning lets a call outlast one deadline.
 	IsLongRunning bool
+	// IsRepeatable reports that the client repeats the request if its response is lost. It is not sent.
+	IsRepeatable bool
 	// FailsParent makes Handle rollback-only if this operation or call fails, or this subtransaction once it has begun.
 	// A refusal with Overloaded does not count, because the client may repeat the request. If Handle is a committed
 	// subtransaction, its nearest open ancestor becomes rollback-only.

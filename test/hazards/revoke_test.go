@@ -167,10 +167,12 @@ func TestLostOperationDelaysRelease(t *testing.T) {
 
 func TestLostFallbackIsNotAwaited(t *testing.T) {
 	s := newScenario(t)
-	s.commitWriter(z)
-	root, fallback, get := s.beginRoot(nodeA), s.newActor(), z.newGet()
+	root, fallback, put, get := s.beginRoot(nodeA), s.newActor(), z.newPut(0), z.newGet()
+	// The fallback runs because the last operation finds other bytes.
+	put.Value = protocol.Value{Kind: protocol.ValueBytes, Bytes: []byte("taken")}
 	first := root.readRecord(x)
 	var arguments wire.Writer
+	protocol.PutOperation(&arguments, &put)
 	protocol.PutOperation(&arguments, &get)
 	arguments.PutByte(protocol.FallbackMarker)
 	root.activity.StartCall(activity.Call{Shard: shardZ, IsSequence: true, Procedure: scriptProcedure,

@@ -70,8 +70,12 @@ func TestRecordsMatchModelAcrossProbationsAndFlushedWriteSets(t *testing.T) {
 		t.Errorf("the store kept at most %d write sets and hasEvicted=%t, expected %d and true", maxFlushedCount, hasEvicted, maxFlushedSets)
 	}
 	f.StepDown()
-	if f.EndCheckpoint(); len(f.store.flushed) != 0 || f.store.flushedBytes != 0 {
-		t.Errorf("a follower keeps %d write sets of %d bytes", len(f.store.flushed), f.store.flushedBytes)
+	if f.EndCheckpoint(); len(f.store.flushed) == 0 {
+		t.Error("a follower keeps no write set for its takeover")
+	}
+	f.node.Settings.CacheBytes = f.store.flushedBytes
+	if f.EndCheckpoint(); f.store.flushedBytes > f.node.Settings.CacheBytes/2 {
+		t.Errorf("a follower keeps %d bytes, above half of CacheBytes %d", f.store.flushedBytes, f.node.Settings.CacheBytes)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/bench/steal"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
+	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -69,7 +70,8 @@ func (c *Config) AddFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&c.WarmUp, "warm-up", 2*time.Second, "load before the measured period")
 	flags.DurationVar(&c.Duration, "duration", 8*time.Second, "measured period")
 	flags.DurationVar(&c.Timeout, "timeout", 5*time.Second, "time limit of one operation, with its retries")
-	flags.DurationVar(&c.FailureTimeout, "failure-timeout", 2*time.Second, "silence after which clients leave a node")
+	flags.DurationVar(&c.FailureTimeout, "failure-timeout", dispatch.SuspicionTimeout+2*dispatch.MaxProbeInterval,
+		"silence after which clients leave a node")
 	flags.BoolVar(&c.IsVerified, "verify", true, "check every record against the acknowledged bookings")
 
 	flags.StringVar(&c.Fault, "fault", "", fmt.Sprint("one of ", slices.Sorted(maps.Keys(faults))))
