@@ -55,20 +55,21 @@ func TestSuccessorRefusesSnapshotFromElection(t *testing.T) {
 	s.cutLink(nodeB, nodeX)
 	writer.commitTransaction()
 	s.crashNode(nodeX)
-	s.runFor(deliveryDelay)
-	// The successor has the write of x only as a prepared lock.
-	if read := s.beginSnapshot(nodeA).tryRead(x); read.err != nil || read.value != 1 {
+	snapshot := s.beginSnapshot(nodeA)
+	s.requireCommittedValue(0, x2)
+	// The successor has found the write of x only as a prepared lock.
+	if read := snapshot.tryRead(x); read.err != nil || read.value != 1 {
 		t.Fatalf("a snapshot that began during the election read x=%d with error %v, expected 1", read.value, read.err)
 	}
 }
 
 func TestSuccessorServesSnapshotBelowLastEntry(t *testing.T) {
 	s := newScenario(t)
-	s.commitWriter(x2)
 	snapshot := s.beginSnapshot(nodeA)
 	first := snapshot.readRecord(y)
 	s.commitWriter(x, y)
-	s.runFor(deliveryDelay)
+	// The lock of this read takes the commit into the log.
+	s.requireCommittedValue(1, x)
 	s.crashNode(nodeX)
 	s.requireCommittedValue(1, x)
 	s.requireConsistentView(first, snapshot.tryRead(x))
