@@ -18,8 +18,6 @@ export interface ClientOptions extends CredentialOptions {
   proxyMayRepeat?: boolean;
 }
 
-/** Other nodes are preferred for this long after a node's failure. */
-const endpointBackoffMs = 5000;
 /** A node refuses a request whose header names another instance of the cluster. It answers any other with its own. */
 const instanceHeader = "Fencetx-Instance";
 const anyInstance = "0";
@@ -33,6 +31,11 @@ function hasUnreachableCoordinator(message: unknown): boolean {
     return message.failures.some(({ outcome }) => outcome === Outcome.OPEN);
   }
   return isMessage(message, KeepAliveResponseSchema) && message.unreachable.length > 0;
+}
+
+function sortByPreference(endpoints: Endpoint[]): Endpoint[] {
+  const now = performance.now();
+  return endpoints.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
 }
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
@@ -59,7 +62,11 @@ export class Channel {
       throw new FencetxError("invalid_argument", `proxyMayRepeat has the type ${typeof proxyMayRepeat}; expected a boolean`);
     }
     const targets = urls.map((url) => [url, url.startsWith("https:") ? loadCredentials({ token, tokenFile, caFile }) : {}] as const);
-    const createEndpoints = () => targets.map((target) => new Endpoint(...target, failureTimeoutMs));
+    const createEndpoints = () => {
+      const listOthers = (index: number) => (this.#isClosed ? [] : sortByPreference(endpoints.toSpliced(index, 1)));
+      const endpoints: Endpoint[] = targets.map((target, index) => new Endpoint(...target, failureTimeoutMs, () => listOthers(index)));
+      return endpoints;
+    };
     this.#endpoints = createEndpoints();
     this.#spareEndpoints = createEndpoints();
     this.#proxyMayRepeat = proxyMayRepeat;
@@ -86,8 +93,7 @@ export class Channel {
       }
     }
     const now = performance.now();
-    const candidates = attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints;
-    const endpoints = candidates.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
+    const endpoints = sortByPreference(attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints);
     let lastError: unknown;
     for (const endpoint of endpoints) {
       this.#checkActive(attempt);
@@ -110,14 +116,14 @@ export class Channel {
         const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });
         this.#instance ??= response.header.get(instanceHeader);
         if (hasUnreachableCoordinator(response.message)) {
-          endpoint.backoffDeadline = performance.now() + endpointBackoffMs;
+          endpoint.startBackoff();
         }
         return response;
       } catch (error) {
         // Such a request has not run, and the next node may belong to the right instance.
         isSent &&= !isFencetxError(error, "unauthenticated", "cluster_replaced");
         if (!attempt.signal?.aborted && (!isSent || isFencetxError(error, "unavailable") || isFencetxError(error, "outcome_unknown"))) {
-          endpoint.backoffDeadline = performance.now() + endpointBackoffMs;
+          endpoint.startBackoff();
         }
         if (isSent || performance.now() - now >= attempt.timeoutMs) {
           throw error;

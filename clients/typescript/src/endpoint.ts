@@ -12,10 +12,13 @@ import { decodeDetail, FencetxError, timeoutReason } from "./errors.js";
 import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
 import { SessionManager } from "./session.js";
 import { waitForFirst, watchSignal } from "./signal.js";
+import { SilenceWatch } from "./silence.js";
 
 /** The client outwaits the node's timeout by this much, so that a timeout usually has a known outcome. */
 export const responseGraceMs = 250;
 
+/** Other nodes are preferred for this long after a node's failure. */
+const endpointBackoffMs = 5000;
 /** Node.js resets streams once a session buffers more than this, by default 10. The node's budget is the real limit. */
 const maxSessionMegabytes = 1 << 20;
 /** Pings queue behind a slow upload, and by default Node.js fails the eleventh. */
@@ -29,6 +32,8 @@ export interface Attempt {
   signal?: AbortSignal;
   /** Selects a second connection, on which no large request delays this one. */
   usesSpareConnection?: boolean;
+  /** The caller repeats the request if its response is lost, so it may leave a silent node early. */
+  isRepeatable?: boolean;
   headers?: ConstructorParameters<typeof Headers>[0];
 }
 
@@ -44,12 +49,29 @@ export class Endpoint {
   /** A first connect that continues after the failure timeout, which a slow resolver or handshake would always exceed. */
   #overdueConnection: SessionManager | undefined;
   readonly #openedConnections = new WeakSet<SessionManager>();
+  readonly #silenceWatch: SilenceWatch;
 
-  constructor(url: string, credentials: Credentials, failureTimeoutMs: number) {
+  /** listSubstitutes returns the endpoints that would get this one's requests. */
+  constructor(url: string, credentials: Credentials, failureTimeoutMs: number, listSubstitutes: () => Endpoint[]) {
+    this.#silenceWatch = new SilenceWatch(listSubstitutes, () => this.startBackoff());
     this.url = url;
     this.#credentials = credentials;
     this.#pingIntervalMs = failureTimeoutMs / 4;
     this.#pingTimeoutMs = failureTimeoutMs - this.#pingIntervalMs;
+  }
+
+  /** startBackoff makes requests prefer the other nodes. */
+  startBackoff(): void {
+    this.backoffDeadline = performance.now() + endpointBackoffMs;
+  }
+
+  /** probeNode rejects unless the node answers a ping. */
+  async probeNode(): Promise<void> {
+    const answer = (await this.openConnection(this.#pingTimeoutMs)).sendPing();
+    if ((await waitForFirst(this.#pingTimeoutMs, undefined, answer)) === "timeout") {
+      throw new FencetxError("unavailable", `${this.url} has answered no ping in ${this.#pingTimeoutMs} ms`);
+    }
+    await answer;
   }
 
   /** openConnection connects, or pings a connection that has been idle. After a timeout, a connect continues up to timeoutMs. */
@@ -122,6 +144,8 @@ export class Endpoint {
     const endWatch = watchSignal(attempt.signal, () => controller.abort("signal is aborted"));
     const timeoutMessage = `no response in ${attempt.timeoutMs} ms`;
     const timer = setTimeout(() => controller.abort(timeoutMessage), attempt.timeoutMs + responseGraceMs);
+    const abandon = attempt.isRepeatable ? () => controller.abort("the node is silent, while another answers") : undefined;
+    const endSilenceWatch = this.#silenceWatch.watchRequest({ connection, abandon });
     const description = `${method.name} at ${this.url}`;
     try {
       for (let resendCount = 0; resendCount <= maxResendCount; resendCount++) {
@@ -139,6 +163,7 @@ export class Endpoint {
     } finally {
       clearTimeout(timer);
       endWatch();
+      endSilenceWatch();
     }
   }
 

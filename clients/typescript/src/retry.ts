@@ -57,7 +57,9 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
   for (let attemptCount = 1; ; attemptCount++) {
     let failure: unknown;
     try {
-      return await runAttempt({ timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1), signal });
+      // Only the first attempt, because a slow upload may itself delay the pings, and would do so at each node.
+      const isRepeatable = policy.effect !== "non_idempotent" && attemptCount === 1 && maxAttempts > 1;
+      return await runAttempt({ timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1), signal, isRepeatable });
     } catch (error) {
       failure = error;
     }

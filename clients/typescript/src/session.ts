@@ -14,6 +14,8 @@ export class SessionManager extends Http2SessionManager {
   isProxied = true;
   /** When bytes last arrived beside a pending request, on the clock of performance.now. */
   progressTime = -Infinity;
+  /** The duration of the first ping. It is valid once identifyPeer has succeeded. */
+  roundTripMs = 0;
   #identification: Promise<boolean> | undefined;
   readonly #progressIntervalMs: number;
   /** The last stream ID of each session's GOAWAY, or Infinity. */
@@ -29,14 +31,32 @@ export class SessionManager extends Http2SessionManager {
   /** identifyPeer follows a successful connect, and returns false if the connection fails first. */
   identifyPeer(): Promise<boolean> {
     return (this.#identification ??= new Promise<boolean>((resolve) => {
-      // The base class has no accessor for its session. The peer's settings precede its answer to a ping.
-      const session = (this as unknown as { s: { conn: Http2Session } }).s.conn;
+      // The peer's settings precede its answer to a ping.
+      const session = this.#getSession()!;
+      const startTime = performance.now();
       this.#trackSession(session);
       session.ping((error) => {
+        this.roundTripMs = performance.now() - startTime;
         this.#readSettings(session);
         resolve(error === null);
       });
     }).catch(() => false));
+  }
+
+  /** sendPing resolves at the peer's answer, and rejects if the session ends first. */
+  sendPing(): Promise<void> {
+    return new Promise((resolve, reject) => this.#getSession()!.ping((error) => (error ? reject(error) : resolve())));
+  }
+
+  /** getReceivedBytes returns undefined without a session. */
+  getReceivedBytes(): number | undefined {
+    const session = this.#getSession();
+    return session?.destroyed === false ? session.socket.bytesRead : undefined;
+  }
+
+  /** The base class has no accessor for its session. */
+  #getSession(): Http2Session | undefined {
+    return (this as unknown as { s: { conn?: Http2Session } }).s.conn;
   }
 
   #readSettings({ remoteSettings }: Http2Session): void {
