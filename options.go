@@ -139,8 +139,8 @@ func WithConflictTimeout(timeout time.Duration) RunOption {
 	return func(s runSettings) runSettings { s.conflictTimeout = timeout; return s }
 }
 
-// WithMaxRetryAfter ends the retries at an error whose RetryAfter is above limit. A node's hint grows while
-// an overload lasts, so a service passes the refusal on to its own callers in place of queueing them.
+// WithMaxRetryAfter ends the retries at an error whose RetryAfter is above limit. A node's hint grows with
+// the work that it has refused, so a service passes the refusal on to its own callers in place of queueing them.
 // The default, 0, waits for any hint.
 func WithMaxRetryAfter(limit time.Duration) RunOption {
 	return func(s runSettings) runSettings { s.maxRetryAfter = limit; return s }

@@ -25,6 +25,9 @@ type Ticket interface{ Cancel() }
 func (r *Runtime) Execute(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	switch request.Kind {
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestBegin:
+		if request.Age == 0 {
+			r.env.Gate.CountFirstAttempt()
+		}
 		mayStart := r.env.Gate.TryStart()
 		if mayStart {
 			return r.startTransaction(leader, request, done, 0)
@@ -55,7 +58,7 @@ type queuedRequest struct {
 
 func (r *Runtime) enqueueRequest(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) Ticket {
 	queued := &queuedRequest{runtime: r, leader: leader, request: request, done: done}
-	queued.Owner = queued
+	queued.Owner, queued.IsRetry = queued, request.Age > 0
 	r.env.Gate.EnqueueRequest(&queued.Waiter, request.Principal)
 	return queued
 }
@@ -67,7 +70,7 @@ func (q *queuedRequest) HandleAdmission(delay time.Duration, refusal admission.R
 		return
 	}
 	err := q.runtime.refuseForNode(q.runtime.env.Self, refusal.RetryAfter, "receives more requests than it can start")
-	q.done(protocol.Response{Age: q.request.Age, Err: err})
+	q.done(protocol.Response{Age: cmp.Or(q.request.Age, q.runtime.env.Clock.GetNow()), Err: err})
 }
 
 func (q *queuedRequest) Cancel() {

@@ -161,3 +161,22 @@ func TestNegativeOverheadKeepsTheRoundTrip(t *testing.T) {
 		t.Fatalf("round trip %s and delay %s, expected %s and 0", w.estimator.roundTrip, w.estimator.delay, roundTrip)
 	}
 }
+
+func TestRetryHintGrowsWithTheRefusedShare(t *testing.T) {
+	const duration = 2400 * time.Millisecond
+	for arrivalsPerRefusal, expected := range map[int]time.Duration{1: duration / 3, 2: duration / 6, 20: minRetryAfter} {
+		g := newTestGate()
+		var hint time.Duration
+		for g.now <= duration {
+			for range arrivalsPerRefusal {
+				g.CountFirstAttempt()
+			}
+			g.recordRefusal(&g.startOverload, &Waiter{}, false)
+			hint = g.recordRefusal(&g.startOverload, &Waiter{IsRetry: true}, false)
+			g.runFor(time.Millisecond, false)
+		}
+		if (hint - expected).Abs() > time.Millisecond {
+			t.Errorf("the hint is %s after 1 in %d first attempts was refused for %s, expected %s", hint, arrivalsPerRefusal, duration, expected)
+		}
+	}
+}

@@ -8,7 +8,7 @@ const (
 	burstTimeout, overloadTimeout = 400 * time.Millisecond, 30 * time.Millisecond
 	// overloadMemory is how long an overload lasts after a refusal.
 	overloadMemory = time.Second
-	// The retry hint grows with the duration of the overload, which bounds the cost of refusing retries.
+	// The retry hint grows with the backlog of refused work, which bounds the cost of refusing retries.
 	minRetryAfter, maxRetryAfter = 100 * time.Millisecond, time.Second
 	// failoverTime is how long the hint stays short for a silent node, whose shards soon get other leaders.
 	failoverTime = 1500 * time.Millisecond
@@ -21,7 +21,21 @@ type overload struct {
 	arrivalDuration time.Duration
 	// refusedPriority is the mean of the latest refusals.
 	refusedPriority Priority
+	// arrivalCount and refusedCount count first attempts since start. Only Gate.anyOverload has an arrivalCount.
+	arrivalCount, refusedCount int
 }
+
+// getBacklog returns the refused first attempts, as the time in which that many arrive. A failover that refuses a
+// few of them for seconds leaves a small backlog, which the clients can still retry.
+func (o *overload) getBacklog() time.Duration {
+	if o.refusedCount >= o.arrivalCount {
+		return o.arrivalDuration
+	}
+	return time.Duration(float64(o.arrivalDuration) * float64(o.refusedCount) / float64(o.arrivalCount))
+}
+
+// CountFirstAttempt follows the arrival of a transaction that is no retry, whether it runs here or is forwarded.
+func (g *Gate) CountFirstAttempt() { g.anyOverload.arrivalCount++ }
 
 // getDuration returns 0 outside an overload.
 func (o *overload) getDuration(now time.Duration) time.Duration {
@@ -52,8 +66,9 @@ func (o *overload) recordRefusal(now time.Duration, waiter *Waiter, isSilent boo
 	o.end = now + overloadMemory
 	if !waiter.IsRetry {
 		o.arrivalDuration = now - o.start
+		o.refusedCount++
 	}
-	duration := o.arrivalDuration
+	duration := o.getBacklog()
 	if isSilent {
 		duration -= failoverTime
 	}
