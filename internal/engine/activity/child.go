@@ -61,6 +61,8 @@ type childExtra struct {
 	calleeWait   string
 	// deferredReply is nil unless a late reply waits for the extension of its shards.
 	deferredReply *protocol.Reply
+	// isLost reports that no acknowledgement of a call is expected.
+	isLost bool
 	// isExemptFromSerialOrder reports that the child has lost its serialLock.
 	isExemptFromSerialOrder bool
 	// needsFailureAck reports that the callee waits for a protocol.RequiredFailureAck.

@@ -121,17 +121,26 @@ func (c *Child) handleLoss(cause *txerror.Error) {
 	if cause == nil {
 		cause = c.newLossError()
 	}
+	c.ensureExtra().isLost = true
 	if c.mayFail {
 		c.cancelCall(cause)
 	} else {
 		t.fenceTree(cause)
 	}
-	if c.isRunning() && !c.mayRunProcedure() && t.root != nil && t.root.state == rootAborting {
-		// Only the root could receive what the call reads, so the release need not wait for it (rule F5).
-		c.abandonCall(cause)
+	// Without a new leader the path may still be cut, and would then lose the release too.
+	if t.runtime.env.Routes.GetLeader(c.shard) != c.delivery.Node {
+		c.abandonIfHarmless()
 	}
 	if t.top.runningCount > 0 && t.top.err != nil {
 		t.handleStall(cause)
+	}
+}
+
+// abandonIfHarmless ends a lost call whose reads only an aborted root could receive (rule F5).
+func (c *Child) abandonIfHarmless() {
+	t := c.parent.tree
+	if c.isRunning() && c.getExtra().isLost && !c.mayRunProcedure() && t.root != nil && t.root.state == rootAborting {
+		c.abandonCall(t.top.err)
 	}
 }
 

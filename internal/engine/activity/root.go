@@ -309,14 +309,15 @@ func (t *root) answerQuestion(urgency protocol.Urgency) {
 	switch {
 	case t.state == rootRunning && urgency == protocol.UrgencyPreempt:
 		// A transaction with no call in flight waits for no lock, so it is in no deadlock.
-		hasCalls := false
-		t.top.visitCalls(func(*Child) { hasCalls = true })
-		if hasCalls {
+		if t.top.hasRunningCall() {
 			env.Counters.Preemptions++
 			t.fenceTree(txerror.New(txerror.Conflict, "transaction %s was preempted by an older one that needs its lock", t.id))
 		}
-	case t.state == rootAborting && urgency != protocol.UrgencyIdle:
-		if env.Clock.GetNow().Sub(t.timestamp) >= stallDelay && env.Revocations.GetSingleCount() < getRevocationLimit(len(env.Topology.Groups)) {
+	case t.state == rootAborting:
+		// A new leader asks about each transaction whose locks it restores.
+		t.top.visitCalls((*Child).abandonIfHarmless)
+		isBlocking := urgency != protocol.UrgencyIdle && t.top.hasRunningCall() && env.Clock.GetNow().Sub(t.timestamp) >= stallDelay
+		if isBlocking && env.Revocations.GetSingleCount() < getRevocationLimit(len(env.Topology.Groups)) {
 			env.Revocations.Add(revocation.Revocation{Transaction: t.id, Expiry: t.quiesce})
 			t.abandonCalls()
 		}

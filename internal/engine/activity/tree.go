@@ -278,3 +278,8 @@ func (a *Activity) visitCalls(visit func(*Child)) {
 		}
 	}
 }
+
+func (a *Activity) hasRunningCall() (hasCall bool) {
+	a.visitCalls(func(*Child) { hasCall = true })
+	return hasCall
+}
