@@ -42,6 +42,7 @@ the choice.
 - [Exact inputs, retries and spellings](exact-inputs.md)
 - [As many executors as processors](executors.md)
 - [Only a command creates a cluster](explicit-bootstrap.md)
+- [What a failover costs beyond its election](failover-cost.md)
 - [Failures beside `uneven` at 60,000 a second](failures-at-peak.md)
 - [Final answers and skipped locks](final-answers.md)
 - [Range locks, affinities and indexes](finding.md)
