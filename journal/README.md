@@ -62,6 +62,7 @@ the choice.
 - [Independent check](independent-check.md)
 - [Queued effects, assertions and poison](invariants.md)
 - [Late and unannounced work of a client](late-work-of-a-client.md)
+- [Placing leaders and transactions by measured lateness](leader-placement.md)
 - [The Go library and its client](library-api.md)
 - [Instruments for slow machines, failures and large clusters](load-instruments.md)
 - [Lock slots](lock-slots.md)

@@ -40,6 +40,8 @@ type Config struct {
 	IsMachineLeading func(group ident.GroupID) bool
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
+	// IsHeld, unless nil, reports a group whose local leader should not yet return it to the preferred replica.
+	IsHeld func(group ident.GroupID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again
 	// after damage. It may be nil.
 	ListNodeWrites func() []storage.Write

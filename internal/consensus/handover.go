@@ -77,7 +77,9 @@ func (g *group) findRequestedSuccessor() *member {
 	return m
 }
 
-func (h *Host) isSlow(m *member) bool { return h.config.IsSlow != nil && h.config.IsSlow(m.peer.id) }
+func (h *Host) isSlow(node ident.NodeID) bool { return h.config.IsSlow != nil && h.config.IsSlow(node) }
+
+func (g *group) isHeld() bool { return g.host.config.IsHeld != nil && g.host.config.IsHeld(g.id) }
 
 func (g *group) isYielding() bool { return g.host.isDraining || g.host.now < g.yieldUntil }
 
@@ -100,7 +102,7 @@ func (g *group) findSuccessor() (fallback *member) {
 	for _, m := range g.members {
 		switch {
 		case m.ineligibleAt >= g.host.now:
-		case !g.host.isSlow(m):
+		case !g.host.isSlow(m.peer.id):
 			return m
 		case fallback == nil:
 			fallback = m
@@ -135,7 +137,7 @@ func (g *group) planHandover() {
 	if h.now-state.startedAt > dampingResetTimeouts*h.config.ElectionTimeout {
 		state.dampingShift = 0
 	}
-	isHome := successor.rank == 0 && !h.isSlow(successor)
+	isHome := successor.rank == 0 && !h.isSlow(successor.peer.id) && !g.isHeld()
 	if isLeaving || isHome && h.now-successor.ineligibleAt >= minEligibleTimeouts*h.config.ElectionTimeout<<state.dampingShift {
 		state.target = successor
 	}
@@ -169,6 +171,13 @@ func (g *group) beginTransfer() {
 	g.stopServing()
 }
 
+// mayRequestCampaign reports that target will have the whole log when the request arrives. A slow leader saves its
+// long round trip: its request follows the last entry on the same lane.
+func (g *group) mayRequestCampaign(target *member) bool {
+	lastIndex := g.log.getLastIndex()
+	return target.matchIndex >= lastIndex || g.host.isSlow(g.host.config.Self) && target.isReplicating && target.nextIndex > lastIndex
+}
+
 func (g *group) advanceHandover() {
 	state := &g.handover
 	if g.isServing && g.machine.PrepareHandover() {
@@ -178,7 +187,7 @@ func (g *group) advanceHandover() {
 		return
 	}
 	g.refreshProgress()
-	if state.target.matchIndex < g.log.getLastIndex() && g.host.now-state.startedAt < g.host.config.ElectionTimeout {
+	if !g.mayRequestCampaign(state.target) && g.host.now-state.startedAt < g.host.config.ElectionTimeout {
 		return
 	}
 	g.logger.Info("transferring leadership", "term", g.term, "target", state.target.peer.id)

@@ -113,7 +113,7 @@ func (g *group) isInFastestQuorum(m *member) bool {
 	fasterCount := 0
 	for _, other := range g.members {
 		isAhead := other.matchIndex > m.matchIndex || other.matchIndex == m.matchIndex && other.rank < m.rank
-		if other.isVoter && isAhead && !g.host.isSlow(other) {
+		if other.isVoter && isAhead && !g.host.isSlow(other.peer.id) {
 			fasterCount++
 		}
 	}

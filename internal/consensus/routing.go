@@ -173,9 +173,13 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 		flags |= flagEligible
 	}
 	encodeRaftMessage(g.beginMessage(m, kindRaft), message, flags)
-	if message.GetType() == raftpb.MsgApp {
+	switch {
+	case message.GetType() == raftpb.MsgApp:
 		g.sendData(m, isUrgent, message.GetIndex() < g.commitIndex)
-	} else {
+	case message.GetType() == raftpb.MsgTimeoutNow && g.handover.isTransferring && m.matchIndex < g.log.getLastIndex():
+		// The request must not overtake the entries.
+		g.sendData(m, isUrgent, false)
+	default:
 		g.sendMessage(m, isUrgent)
 	}
 }

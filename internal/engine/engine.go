@@ -27,6 +27,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/peers"
+	"github.com/galloway-freight/fencetx/internal/engine/placement"
 	"github.com/galloway-freight/fencetx/internal/engine/progress"
 	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -116,8 +117,11 @@ type Engine struct {
 	lifecycle *generation.Lifecycle
 	progress  *progress.Tracker
 
-	health      *health.Monitor
-	offload     health.Offload
+	health    *health.Monitor
+	offload   health.Offload
+	placement *placement.Planner
+	// ledShards is a buffer of requestHandovers.
+	ledShards   []*topology.Group
 	getBusyTime func(index int) time.Duration
 	isSlow      atomic.Bool
 

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/engine/placement"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -62,23 +65,25 @@ func (e *Engine) monitorHealth() {
 	}
 }
 
-// requestHandovers moves the shards of a slow node. Its coordinators stay, and get no new transactions.
+// requestHandovers moves the shards of a slow or late node. Its coordinators stay, and get no new transactions.
 func (e *Engine) requestHandovers() {
-	shardCount := 0
+	e.ledShards = e.ledShards[:0]
 	for _, m := range e.machines {
 		if m.isLeading && m.shard != nil {
-			shardCount++
+			e.ledShards = append(e.ledShards, e.topology.GetGroup(m.group))
 		}
 	}
-	for _, m := range e.machines {
-		if !m.isLeading || m.shard == nil {
-			continue
-		}
-		successor := e.health.PlanHandover(e.topology.GetGroup(m.group), shardCount)
-		if successor != 0 {
-			e.host.RequestHandover(m.group, successor)
-		}
+	for _, move := range e.placement.PlanMoves(e.clock.GetElapsed(), e.topology, e.ledShards) {
+		e.host.RequestHandover(move.Shard, move.Successor)
 	}
+	e.health.SetHoldsShard(slices.ContainsFunc(e.ledShards, func(shard *topology.Group) bool { return e.placement.IsHeld(shard.ID) }))
+}
+
+// isDisplaced reports that placement may keep the leadership of group away from its first replica.
+func (e *Engine) isDisplaced(group ident.GroupID) bool {
+	leader, _ := e.host.GetLeader(group)
+	report, layout := e.health.FindReport(leader), e.topology.GetGroup(group)
+	return e.isNodeSlow(layout.Replicas[0]) || layout.Role == topology.RoleShard && report != nil && report.HoldsShard
 }
 
 func (e *Engine) isNodeSlow(node ident.NodeID) bool {
@@ -98,5 +103,6 @@ func (e *Engine) initHealth(config *Config) {
 		HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1,
 	})
 	e.health.SetTopology(config.Topology)
+	e.placement = placement.NewPlanner(config.Self, e.health)
 	e.getBusyTime = config.GetBusyTime
 }

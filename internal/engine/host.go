@@ -28,6 +28,7 @@ func (e *Engine) openHost(config *Config, durable *topology.Topology, plan *reco
 		OpenMachine:        e.openMachine,
 		CloseMachine:       e.closeMachine,
 		IsSlow:             e.isNodeSlow,
+		IsHeld:             e.placement.IsHeld,
 		Plan:               plan.GetNodeGroups(config.Self),
 		GetCreation:        e.getCreation,
 		IsMachineLeading:   e.isMachineLeading,

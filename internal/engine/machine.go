@@ -30,6 +30,8 @@ type machine struct {
 	// leadership counts the calls of StepDown. It and isLeading change under both mutexes.
 	leadership uint64
 	isLeading  bool
+	// proposedCount is the number of entries that the loop has proposed in this leadership.
+	proposedCount uint64
 	// postedLeader belongs to the loop, and knownLeader to the executor.
 	postedLeader, knownLeader leaderTerm
 	reconciliation            reconciliation
@@ -105,6 +107,7 @@ func (m *machine) StepDown() {
 		m.shard.SetEnvironment(&m.engine.followerEnv)
 	}
 	m.leadership++
+	m.proposedCount = 0
 	m.port.executor.wakeLoop()
 }
 
@@ -119,11 +122,11 @@ func (m *machine) PrepareHandover() bool {
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
 	if leader := m.shard.GetLeader(); leader != nil && leader.IsAccepting() {
-		m.shard.SetSuccessor(m.engine.host.GetHandoverTarget(m.group))
+		m.shard.SetSuccessor(m.engine.host.GetHandoverTarget(m.group), m.engine.isNodeSlow(m.engine.self))
 		executor.runtime.FinishStep()
 		defer executor.publishOutput()
 	}
-	return m.shard.PrepareHandover()
+	return m.shard.PrepareHandover() || m.shard.MayLeaveEarly(m.proposedCount)
 }
 
 func (m *machine) CancelHandover() {

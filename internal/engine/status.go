@@ -22,7 +22,7 @@ type Status struct {
 	// and that the node is neither removed nor isolated.
 	IsReady bool
 	// IsSettled reports that the node also has only voters, and serves exactly the groups that prefer it. The
-	// groups of a slow node may be served anywhere.
+	// groups of a slow node, and the shards of a late one, may be served anywhere.
 	IsSettled bool
 	// Topology is the version that the node routes by.
 	Topology *topology.Topology
@@ -81,7 +81,7 @@ func (e *Engine) GetStatus() Status {
 	}
 	var exemptGroups []ident.GroupID
 	for _, m := range e.machines {
-		if e.isNodeSlow(e.topology.GetGroup(m.group).Replicas[0]) {
+		if e.isDisplaced(m.group) {
 			exemptGroups = append(exemptGroups, m.group)
 		}
 	}

@@ -176,7 +176,7 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 		}
 		w.estimator.finishInterval(g.now, period)
 		w.isScarceDraining = isDraining && w.scarceOverload.getDuration(g.now) > overloadMemory
-		w.updateLimits(g.now, g.getBurst(), isDraining && w.overload.getDuration(g.now) > overloadMemory)
+		w.updateLimits(g.now, g.getBurst(), isDraining && w.overload.isLasting(g.now))
 		g.hasFullWindow = g.hasFullWindow || w.isFull()
 		if w.isProbeDue(g.now) {
 			w.probedAt = g.now

@@ -45,6 +45,12 @@ func (o *overload) getDuration(now time.Duration) time.Duration {
 	return now - o.start
 }
 
+// isLasting reports refusals that have spanned overloadMemory and have not ended. Only they justify a window's drain.
+func (o *overload) isLasting(now time.Duration) bool {
+	lastRefusal := o.end - overloadMemory
+	return lastRefusal-o.start > overloadMemory && now-lastRefusal < burstTimeout
+}
+
 // getTimeout lets work whose priority is far above the refused one outlast a fluctuation or a drain.
 func (o *overload) getTimeout(now time.Duration, priority Priority) time.Duration {
 	lastRefusal := o.end - overloadMemory

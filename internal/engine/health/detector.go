@@ -1,10 +1,6 @@
 package health
 
-import (
-	"time"
-
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-)
+import "time"
 
 const (
 	// outlierFactor is the ratio to the neighbours' median from which a delay is the node's own.
@@ -30,9 +26,6 @@ type detector struct {
 	outlierTime, lastOutlierAt time.Duration
 	// holdTime is 0 until the node has been slow.
 	holdTime, recoveredAt time.Duration
-	// movedShards has the shards that an overload has moved since the node became slow.
-	movedShards    []ident.GroupID
-	nextHandoverAt time.Duration
 	// causeTimes divides the windows since outlierTime was last 0 by their causes.
 	causeTimes Delays
 }
@@ -97,6 +90,14 @@ func (m *Monitor) recordNormalWindow() {
 			// The returning work cannot bring that delay back, but the forwarded work can.
 			report.OffloadRatio = 0
 		}
-		report.SlowCause, d.recoveredAt, d.movedShards = CauseNone, m.now, nil
+		report.SlowCause, d.recoveredAt = CauseNone, m.now
 	}
+}
+
+// IsDelayed reports that the last window had a delay that makes a node slow.
+func (m *Monitor) IsDelayed() bool { return m.detector.lastOutlierAt == m.now }
+
+// ExtendHoldTime keeps a slow node slow for at least duration after its last such window.
+func (m *Monitor) ExtendHoldTime(duration time.Duration) {
+	m.detector.holdTime = max(m.detector.holdTime, duration)
 }

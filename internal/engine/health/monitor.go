@@ -65,8 +65,13 @@ type Monitor struct {
 	report      Report
 	detector    detector
 	queueFilter queueFilter
+	lateness    latenessMeter
+	// lastLateAt is the last value of now at which the node was later than its neighbours.
+	lastLateAt time.Duration
 	// peakQueueing is the longest wait of input since the node began to offload. It would return if the node stopped.
 	peakQueueing time.Duration
+	// hadExcess reports that the last window had a delay that makes a node busy.
+	hadExcess bool
 	// peers is indexed by node ID. neighbours has those with which the node is compared, nearest first.
 	peers      []peer
 	neighbours []neighbour
@@ -112,7 +117,8 @@ func (m *Monitor) EndWindow(load Load) {
 	for cause, delay := range measured {
 		report.Delays[cause] = max(delay, time.Duration(peakDecay*float64(report.Delays[cause])))
 	}
-	stepDelay := min(m.queueFilter.omitQueueing(meanDelay, lowestDelay, m.window.length)+measured[CauseDisk]+rootWait, maxStepDelay)
+	networkDelay := m.queueFilter.omitQueueing(meanDelay, lowestDelay, m.window.length)
+	stepDelay := min(networkDelay+measured[CauseDisk]+rootWait, maxStepDelay)
 	report.StepDelay += time.Duration(loadSmoothing * float64(stepDelay-report.StepDelay))
 	utilization := min(float64(load.ShardBusyTime-m.load.ShardBusyTime)/length, 1)
 	messageRate := float64(load.ShardMessageCount-m.load.ShardMessageCount) / m.window.length.Seconds()
@@ -123,6 +129,10 @@ func (m *Monitor) EndWindow(load Load) {
 	for cause := CauseProcessor; cause < CauseCount; cause++ {
 		typical[cause] = m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[cause] })
 	}
+	// The queue of a saturated link makes a node neither late nor better than its neighbours.
+	networkDelay = max(networkDelay, min(meanDelay, m.computeTypicalLateness()))
+	// A pause of the loop also lengthens the round trips. Every node waits for an ordinary sync.
+	m.updateLateness(max(measured[CauseProcessor], networkDelay) + max(measured[CauseDisk]-typical[CauseDisk], 0))
 	m.updateOffloadRatio(measured[CauseProcessor]+rootWait, &typical)
 	m.discountQueueing(&measured)
 	m.updateSlowCause(&measured, &typical)
@@ -133,13 +143,20 @@ func (m *Monitor) EndWindow(load Load) {
 // GetReport returns the result of the last EndWindow.
 func (m *Monitor) GetReport() Report { return m.report }
 
+// SetHoldsShard sets Report.HoldsShard.
+func (m *Monitor) SetHoldsShard(holdsShard bool) { m.report.HoldsShard = holdsShard }
+
+// FindReport returns the last report of node, which may be this one, or nil if node is silent.
+func (m *Monitor) FindReport(node ident.NodeID) *Report { return m.findReport(node, reportLifetime) }
+
 // IsSlow reports whether node, which may be this one, is known to be slow.
 func (m *Monitor) IsSlow(node ident.NodeID) bool {
 	report := m.findReport(node, reportLifetime)
 	return report != nil && report.SlowCause != CauseNone
 }
 
-// IsAvoided reports whether node is slow, and should get no new transaction.
+// IsAvoided reports whether node is slow or late, and should get no new transaction.
 func (m *Monitor) IsAvoided(node ident.NodeID) bool {
-	return m.IsSlow(node) && m.findReport(node, reportLifetime).OffloadRatio >= minAvoidedRatio
+	report := m.FindReport(node)
+	return report != nil && (report.IsLate || report.SlowCause != CauseNone && report.OffloadRatio >= minAvoidedRatio)
 }

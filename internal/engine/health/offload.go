@@ -21,6 +21,8 @@ const (
 	targetSilence = 150 * time.Millisecond
 	// nearRoundTrip bounds the latency that offloading adds to a request while a near node has capacity.
 	nearRoundTrip = 25 * time.Millisecond
+	// MaxShardUtilization is the Report.ShardUtilization above which a node has no capacity.
+	MaxShardUtilization = 0.8
 	// Fewer than minTargetCount targets would become busy in turn.
 	minTargetCount, maxTargetCount = 3, 6
 )
@@ -46,10 +48,13 @@ func (m *Monitor) updateOffloadRatio(queueing time.Duration, typical *Delays) {
 	typicalStep := m.computeTypicalDelay(func(r *Report) time.Duration { return r.StepDelay })
 	excess := max(queueing-max(busyDelay, busyFactor*typical.getQueueing()),
 		report.StepDelay-max(typicalStep+minStepExcess, busyFactor*typicalStep))
+	// The short wait of a single window has ended before offloading could reduce it.
+	isBusy := excess > 0 && (m.hadExcess || report.OffloadRatio > 0 || excess > busyDelay)
+	m.hadExcess = excess > 0
 	switch {
-	case report.SlowCause.isFault():
+	case report.SlowCause.isFault() || report.IsLate:
 		report.OffloadRatio = 1
-	case excess > 0:
+	case isBusy:
 		report.OffloadRatio = min(report.OffloadRatio+minRatioStep+float64(excess)/float64(fullStepDelay), 1)
 	default:
 		report.OffloadRatio = max(report.OffloadRatio-float64(m.window.length)/float64(offloadDecayTime), 0)
@@ -60,13 +65,10 @@ func (m *Monitor) updateOffloadRatio(queueing time.Duration, typical *Delays) {
 	}
 }
 
-// findResponsiveReport returns the report of node if that is neither silent nor delayed, and otherwise nil.
-func (m *Monitor) findResponsiveReport(node ident.NodeID) *Report {
+// IsResponsive reports that node is neither silent nor delayed.
+func (m *Monitor) IsResponsive(node ident.NodeID) bool {
 	report := m.findReport(node, targetSilence)
-	if report == nil || report.SlowCause != CauseNone || findOutlier(&report.Delays, &Delays{}) != CauseNone {
-		return nil
-	}
-	return report
+	return report != nil && report.SlowCause == CauseNone && findOutlier(&report.Delays, &Delays{}) == CauseNone
 }
 
 // isPreferredTarget reports a near node that has capacity without offloading much itself.
@@ -89,12 +91,12 @@ func (m *Monitor) isUsefulTarget(p *peer) bool {
 }
 
 func (r *Report) hasCapacity() bool {
-	return r.Delays.getQueueing() < busyDelay && r.ShardUtilization <= maxShardUtilization
+	return r.Delays.getQueueing() < busyDelay && r.ShardUtilization <= MaxShardUtilization
 }
 
 func (m *Monitor) listTargets(isTarget func(*peer) bool) (targets []Target) {
 	for _, n := range m.neighbours {
-		if len(targets) < maxTargetCount && n.coordinator != 0 && m.findResponsiveReport(n.id) != nil && isTarget(&m.peers[n.id]) {
+		if len(targets) < maxTargetCount && n.coordinator != 0 && m.IsResponsive(n.id) && isTarget(&m.peers[n.id]) {
 			targets = append(targets, Target{Node: n.id, Coordinator: n.coordinator})
 		}
 	}

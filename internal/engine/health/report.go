@@ -42,6 +42,13 @@ type Report struct {
 	Delays    Delays
 	// StepDelay is the smoothed time that the node adds to one replicated step: a round trip, a sync and an executor's queue.
 	StepDelay time.Duration
+	// Lateness is the mean wait of a message for the node's loop, network and disk over many seconds, or 0 if that is
+	// not yet known. A pause counts with the square of its length.
+	Lateness time.Duration
+	// IsLate reports a Lateness that is much above the neighbours'.
+	IsLate bool
+	// HoldsShard reports that the node keeps a shard from its first replica, which is later.
+	HoldsShard bool
 	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
 	OffloadRatio float64
 	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardMessageRate messages a second.
@@ -51,19 +58,32 @@ type Report struct {
 // ratioUnits is the encoding of the ratio 1.
 const ratioUnits = 100
 
+// These flags share a byte with the SlowCause.
+const flagLate, flagHoldsShard = 1 << 7, 1 << 6
+
 func (r *Report) encodeFields(w *wire.Writer) {
-	w.PutByte(byte(r.SlowCause))
+	state := byte(r.SlowCause)
+	if r.IsLate {
+		state |= flagLate
+	}
+	if r.HoldsShard {
+		state |= flagHoldsShard
+	}
+	w.PutByte(state)
 	for _, delay := range r.Delays[CauseProcessor:] {
 		w.PutUint32(uint32(delay.Milliseconds()))
 	}
 	w.PutUint32(uint32(r.StepDelay.Milliseconds()))
+	w.PutUint32(uint32(r.Lateness / minLateness))
 	w.PutByte(byte(r.OffloadRatio * ratioUnits))
 	w.PutByte(byte(r.ShardUtilization * ratioUnits))
 	w.PutUint32(uint32(r.ShardMessageRate))
 }
 
 func decodeReport(r *wire.Reader) (report Report) {
-	report.SlowCause = Cause(r.GetByte())
+	state := r.GetByte()
+	report.IsLate, report.HoldsShard = state&flagLate != 0, state&flagHoldsShard != 0
+	report.SlowCause = Cause(state &^ (flagLate | flagHoldsShard))
 	if report.SlowCause >= CauseCount {
 		r.Fail()
 	}
@@ -71,6 +91,7 @@ func decodeReport(r *wire.Reader) (report Report) {
 		report.Delays[cause] = time.Duration(r.GetUint32()) * time.Millisecond
 	}
 	report.StepDelay = time.Duration(r.GetUint32()) * time.Millisecond
+	report.Lateness = time.Duration(r.GetUint32()) * minLateness
 	report.OffloadRatio = float64(r.GetByte()) / ratioUnits
 	report.ShardUtilization = float64(r.GetByte()) / ratioUnits
 	report.ShardMessageRate = float64(r.GetUint32())

@@ -38,8 +38,17 @@ func (s *Replica) applyHandover(r *wire.Reader) {
 	s.succession = succession{term: s.appliedTerm + 1, stoppedAt: protocol.GetTimestamp(r), versions: bytes.Clone(r.GetBytes())}
 }
 
-// SetSuccessor names the node to which the next PrepareHandover directs the callers.
-func (s *Replica) SetSuccessor(node ident.NodeID) { s.successor = node }
+// SetSuccessor names the node to which the next PrepareHandover directs the callers, and says whether this one is slow.
+func (s *Replica) SetSuccessor(node ident.NodeID, isNodeSlow bool) {
+	s.successor, s.isNodeSlow = node, isNodeSlow
+}
+
+// MayLeaveEarly reports that a slow leader need not wait for the commit of its handover entry, which is among its
+// proposedCount entries in the log. Its lease has lapsed, so the wait would save none of its activities.
+func (s *Replica) MayLeaveEarly(proposedCount uint64) bool {
+	l := s.leader
+	return s.isNodeSlow && !l.IsAccepting() && proposedCount >= l.handover.batch && s.env.Clock.GetNow() >= s.lease
+}
 
 // PrepareHandover implements consensus.Machine.
 func (s *Replica) PrepareHandover() (isReady bool) {

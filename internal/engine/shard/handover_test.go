@@ -117,3 +117,20 @@ func TestHandoverCopiesOnlyNewestVersions(t *testing.T) {
 		t.Errorf("the successor has the versions of %s, expected those of 3 to 8 ms", age)
 	}
 }
+
+func TestLeaderLeavesEarlyOnlyIfSlowAndWithoutLease(t *testing.T) {
+	r := newServingReplica(t)
+	r.SetSuccessor(2, true)
+	r.PrepareHandover()
+	batch := r.leader.handover.batch
+	if r.MayLeaveEarly(batch) {
+		t.Error("the leader leaves while its lease holds")
+	}
+	r.node.AdvanceClock(r.env.Settings.Lease)
+	if r.MayLeaveEarly(batch-1) || !r.MayLeaveEarly(batch) {
+		t.Error("MayLeaveEarly must be true exactly once the handover entry is proposed")
+	}
+	if r.SetSuccessor(2, false); r.MayLeaveEarly(batch) {
+		t.Error("a leader that is not slow leaves early")
+	}
+}

@@ -51,6 +51,8 @@ type Replica struct {
 
 	leader    *Leader
 	successor ident.NodeID
+	// isNodeSlow is the argument of the last SetSuccessor.
+	isNodeSlow bool
 }
 
 // NewReplica returns a replica of group, which Restore initializes.

@@ -15,23 +15,30 @@ import (
 // A handover copies the newest versions: about maxCopiedVersions, in at most maxCopiedVersionBytes.
 const maxCopiedVersions, maxCopiedVersionBytes = 32 << 10, 2 << 20
 
+// slowCopyDivisor divides both limits on a slow node, so that the entry fits into the initial window of a link.
+const slowCopyDivisor = 16
+
 // encodeVersions returns a timestamp, and the versions that a read at or above it may need.
 func (l *Leader) encodeVersions() []byte {
 	log, now := &l.versions, l.env.Clock.GetNow()
 	// The successor would not refuse a timestamp at which a restore was unfinished.
 	age := now.Sub(max(log.oldest, l.replica.store.gate.incompleteUntil))
-	if count := log.lastNumber - log.droppedCount; count > maxCopiedVersions {
-		age = age / time.Duration(count) * maxCopiedVersions
+	maxCount, maxBytes := time.Duration(maxCopiedVersions), maxCopiedVersionBytes
+	if l.replica.isNodeSlow {
+		maxCount, maxBytes = maxCount/slowCopyDivisor, maxBytes/slowCopyDivisor
+	}
+	if count := time.Duration(log.lastNumber - log.droppedCount); count > maxCount {
+		age = age / count * maxCount
 	}
 	for ; ; age /= 2 {
-		if data := l.encodeVersionsAbove(now.Add(-age)); data != nil {
+		if data := l.encodeVersionsAbove(now.Add(-age), maxBytes); data != nil {
 			return data
 		}
 	}
 }
 
-// encodeVersionsAbove returns nil if the result would exceed maxCopiedVersionBytes.
-func (l *Leader) encodeVersionsAbove(horizon clock.Timestamp) []byte {
+// encodeVersionsAbove returns nil if the result would exceed maxBytes.
+func (l *Leader) encodeVersionsAbove(horizon clock.Timestamp, maxBytes int) []byte {
 	var w wire.Writer
 	var chain []*version
 	protocol.PutTimestamp(&w, horizon)
@@ -46,7 +53,7 @@ func (l *Leader) encodeVersionsAbove(horizon clock.Timestamp) []byte {
 			w.PutCount(len(chain))
 			for _, v := range slices.Backward(chain) {
 				l.versions.putVersion(&w, v, horizon)
-				if len(w.Data) > maxCopiedVersionBytes {
+				if len(w.Data) > maxBytes {
 					return nil
 				}
 			}

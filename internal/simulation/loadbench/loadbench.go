@@ -139,7 +139,9 @@ func (r *run) runLoad() error {
 	for index, m := range r.machines {
 		busyTimes[index] = m.getBusyTime()
 	}
+	initialTerms := r.sumTerms()
 	r.runPeriods(r.config.Duration)
+	r.report.LeaderChanges = r.sumTerms() - initialTerms
 	measured := r.meter.traffic
 	r.describeMachines(busyTimes, stealRatios)
 	if err := r.waitUntil("the last answers", func() bool { return r.pendingCount == 0 }); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 )
 
 const (
@@ -32,7 +33,9 @@ type Report struct {
 	Goodput    float64           `json:"goodput"`
 	Operations []measure.Summary `json:"operations"`
 	PerBooking Cost              `json:"per_booking"`
-	Machines   []MachineLoad     `json:"machine_loads"`
+	// LeaderChanges counts elections and handovers.
+	LeaderChanges int           `json:"leader_changes"`
+	Machines      []MachineLoad `json:"machine_loads"`
 
 	FaultyMachines []string `json:"faulty_machines,omitempty"`
 	// Recovery and EnteringRecovery are the seconds from the start of the fault until recoveryRatio of all bookings, and of
@@ -76,9 +79,13 @@ type KindCost struct {
 
 // MachineLoad describes one machine. Its peers are other machines, and its rates count their socket writes.
 type MachineLoad struct {
-	Name            string  `json:"name"`
-	Cores           float64 `json:"busy_cores"`
-	StealRatio      float64 `json:"steal_ratio"`
+	Name       string  `json:"name"`
+	Cores      float64 `json:"busy_cores"`
+	StealRatio float64 `json:"steal_ratio"`
+	// Lateness and LedShardCount are those at the end of the measured period.
+	Lateness        float64 `json:"lateness_ms"`
+	IsLate          bool    `json:"late"`
+	LedShardCount   int     `json:"led_shards"`
 	PeerCount       int     `json:"peers"`
 	LoadedPeerCount int     `json:"loaded_peers"`
 	WriteRate       float64 `json:"writes_per_s"`
@@ -110,6 +117,7 @@ func (r *run) describeMachines(busyTimes []time.Duration, stealRatios []float64)
 	r.report.Links = r.meter.countLinks()
 	for index, m := range r.machines {
 		load := MachineLoad{Name: m.name, Cores: (m.getBusyTime() - busyTimes[index]).Seconds() / seconds, StealRatio: stealRatios[index]}
+		r.describePlacement(m, &load)
 		for peer, writeCount := range r.meter.writeCounts[index] {
 			if peer == index {
 				continue
@@ -125,6 +133,37 @@ func (r *run) describeMachines(busyTimes []time.Duration, stealRatios []float64)
 		}
 		r.report.Machines = append(r.report.Machines, load)
 	}
+}
+
+func (r *run) describePlacement(m *machine, load *MachineLoad) {
+	for _, node := range m.nodes {
+		if node.IsStopped() {
+			continue
+		}
+		status := node.GetEngine().GetStatus()
+		load.Lateness, load.IsLate = max(load.Lateness, 1000*status.Health.Lateness.Seconds()), load.IsLate || status.Health.IsLate
+		for _, group := range status.Groups {
+			if group.Leader == node.GetID() && r.layout.GetGroup(group.Group).Role == topology.RoleShard {
+				load.LedShardCount++
+			}
+		}
+	}
+}
+
+// sumTerms returns the sum of the groups' highest terms, which grows by one with each change of a leader.
+func (r *run) sumTerms() (sum int) {
+	terms := make([]uint64, len(r.layout.Groups)+1)
+	for _, node := range r.GetNodes() {
+		if !node.IsStopped() {
+			for _, group := range node.GetEngine().GetStatus().Groups {
+				terms[group.Group] = max(terms[group.Group], group.Term)
+			}
+		}
+	}
+	for _, term := range terms {
+		sum += int(term)
+	}
+	return sum
 }
 
 func (r *run) summarizeLoad(measured *traffic) {
@@ -201,6 +240,7 @@ func (r *Report) addSummaryLines(addLine func(string, ...any)) {
 	cost := r.PerBooking
 	addLine("after the load\t%d links, at most %d of one node", r.Links.Count, r.Links.MaxPerNode)
 	addLine("goodput\t%.0f bookings/s; verified: %t", r.Goodput, r.IsVerified)
+	addLine("leader changes\t%d", r.LeaderChanges)
 	addLine("per booking\t%.1f messages, %.1f frames, %.1f socket writes, %.0f bytes (%.0f of trailers), %.2f ms of CPU",
 		cost.Messages, cost.Frames, cost.SocketWrites, cost.Bytes, cost.TrailerBytes, cost.CPU)
 	var highest MachineLoad

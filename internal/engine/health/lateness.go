@@ -1,0 +1,69 @@
+package health
+
+import "time"
+
+const (
+	// latenessPeriod is the time constant of Report.Lateness, which is unknown for the first minLatenessTime.
+	latenessPeriod, minLatenessTime = 12 * time.Second, 4 * time.Second
+	// A window counts with a delay of at most maxWindowLateness, and a length of at most maxLatenessWindow. So one
+	// pause adds at most 0.4 ms.
+	maxWindowLateness, maxLatenessWindow = 50 * time.Millisecond, 100 * time.Millisecond
+	// minLateness is the lowest known Report.Lateness, and the unit of its encoding.
+	minLateness = 100 * time.Microsecond
+	// lateHoldTime is how long a node stays late after it was last worse than its neighbours.
+	lateHoldTime = 10 * time.Second
+)
+
+// IsMuchLater reports that lateness exceeds reference by more than the noise of their measurement, so that work should
+// move. The work returns once IsLater is false. The gap between the two prevents flapping.
+func IsMuchLater(lateness, reference time.Duration) bool {
+	return lateness > reference*3/2+2*time.Millisecond
+}
+
+// IsLater reports that lateness exceeds reference by enough to keep work where it has moved.
+func IsLater(lateness, reference time.Duration) bool {
+	return lateness > reference*9/8+time.Millisecond
+}
+
+// latenessMeter averages the delays of windows, weighted by their lengths.
+type latenessMeter struct {
+	mean, measuredTime time.Duration
+}
+
+// addWindow returns the new Report.Lateness.
+func (l *latenessMeter) addWindow(delay, length time.Duration) time.Duration {
+	length = min(length, maxLatenessWindow)
+	l.measuredTime = min(l.measuredTime+length, latenessPeriod)
+	l.mean += time.Duration(float64(min(delay, maxWindowLateness)-l.mean) * float64(length) / float64(l.measuredTime))
+	if l.measuredTime < minLatenessTime {
+		return 0
+	}
+	return max(l.mean, minLateness)
+}
+
+func (m *Monitor) computeTypicalLateness() time.Duration {
+	return m.computeTypicalDelay(func(r *Report) time.Duration { return r.Lateness })
+}
+
+// updateLateness omits the windows of a gross fault, which has its own hold time.
+func (m *Monitor) updateLateness(delay time.Duration) {
+	report := &m.report
+	if report.SlowCause != CauseNone && m.now-m.detector.lastOutlierAt < slowThreshold {
+		return
+	}
+	report.Lateness = m.lateness.addWindow(delay, m.window.length)
+	typical := m.computeTypicalLateness()
+	isLate := IsMuchLater(report.Lateness, typical) || report.IsLate && IsLater(report.Lateness, typical)
+	// Busy neighbours could not take the node's transactions.
+	areNeighboursBusy := m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[CauseOverload] }) >= busyDelay
+	switch {
+	case isLate && typical > 0 && !areNeighboursBusy:
+		if !report.IsLate {
+			m.config.Logger.Info("node is late", "lateness", report.Lateness, "neighbour_lateness", typical)
+		}
+		report.IsLate, m.lastLateAt = true, m.now
+	case report.IsLate && m.now-m.lastLateAt >= lateHoldTime:
+		m.config.Logger.Info("node is no longer late", "lateness", report.Lateness, "neighbour_lateness", typical)
+		report.IsLate, report.OffloadRatio = false, 0
+	}
+}

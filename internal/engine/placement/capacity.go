@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+const (
+	// maxSpeedRatio bounds how much faster a successor is expected to be. A shard's messages may be costly on any machine.
+	maxSpeedRatio = 2
+	// overloadMoveInterval lets the reports show the effect of one move before the next.
+	overloadMoveInterval = 2 * time.Second
+	// overloadHoldTime is the least time for which that shard stays away. Only its return can show that the overload has ended.
+	overloadHoldTime = 32 * time.Second
+	// backlogTime is how long after a takeover an overload is attributed to the calls that waited for the new leader.
+	// Another handover would add to them.
+	backlogTime = 5 * time.Second
+)
+
+// overloadState limits the moves of an overloaded node.
+type overloadState struct {
+	// movedShards has the shards that have moved since the node became slow.
+	movedShards              []ident.GroupID
+	nextMoveAt, backlogUntil time.Duration
+}
+
+// predictUtilization returns the ShardUtilization of target after it has taken one of the shards of source.
+func (p *Planner) predictUtilization(source, target *health.Report) float64 {
+	added, share := source.ShardUtilization, 1/float64(p.shardCount)
+	// Most of an idle executor's time is not spent on messages.
+	if target.ShardMessageRate > share*source.ShardMessageRate/4 {
+		added = max(target.ShardUtilization*source.ShardMessageRate/target.ShardMessageRate, added/maxSpeedRatio)
+	}
+	return target.ShardUtilization + share*added
+}
+
+// selectByCapacity returns the responsive follower with the lowest result of predictUtilization, or 0. It returns a
+// late one only if there is no other.
+func (p *Planner) selectByCapacity(shard *topology.Group, own *health.Report) (successor ident.NodeID, utilization float64) {
+	isLate := false
+	for _, node := range shard.Replicas {
+		if node == p.self || !p.monitor.IsResponsive(node) {
+			continue
+		}
+		report := p.monitor.FindReport(node)
+		predicted := p.predictUtilization(own, report)
+		if successor == 0 || isLate && !report.IsLate || isLate == report.IsLate && predicted < utilization {
+			successor, utilization, isLate = node, predicted, report.IsLate
+		}
+	}
+	return successor, utilization
+}
+
+// selectForOverload moves a shard if the shards' executor is saturated, and the successor's would not be.
+func (p *Planner) selectForOverload(shard *topology.Group, own *health.Report) ident.NodeID {
+	state, home := &p.overload, shard.Replicas[0]
+	if own.ShardUtilization <= health.MaxShardUtilization {
+		return 0
+	}
+	if report := p.monitor.FindReport(home); home != p.self && report != nil && report.SlowCause == health.CauseOverload {
+		// The shard overloads this node too, and here it also delays another shard.
+		return home
+	}
+	successor, utilization := p.selectByCapacity(shard, own)
+	if successor == 0 || utilization > health.MaxShardUtilization || p.now < max(state.nextMoveAt, state.backlogUntil) ||
+		slices.Contains(state.movedShards, shard.ID) {
+		return 0
+	}
+	state.nextMoveAt, state.movedShards = p.now+overloadMoveInterval, append(state.movedShards, shard.ID)
+	p.monitor.ExtendHoldTime(overloadHoldTime)
+	return successor
+}
