@@ -64,7 +64,7 @@ END
 	local group_count=$((hosts_per_site * ${GROUPS_PER_HOST:-1}))
 	for ((site = 0; site < site_count; site++)); do
 		printf -v name 'site-%02d' $((site + 1))
-		printf '\n[[sites]]\nname = "%s"\nshards = %d\ncoordinators = %d\nhosts = [' "$name" "$group_count" "$group_count"
+		printf '\n[[sites]]\nname = "%s"\nshards = %d\nhosts = [' "$name" "$group_count"
 		for host in "${servers[@]:site*hosts_per_site:hosts_per_site}"; do
 			for ((node = 0; node < nodes_per_host; node++)); do printf '"%s", ' "$host"; done
 		done

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/provision"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
@@ -28,7 +27,7 @@ func newInitCommand() *cobra.Command {
 	}
 	directory := addDirectoryFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		topology, err := config.LoadTopology(arguments[0])
+		topology, err := provision.LoadTopology(arguments[0], *directory)
 		if err != nil {
 			return WithExitCode(err, ExitUsage)
 		}

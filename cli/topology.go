@@ -240,7 +240,7 @@ func (t *topologyCommands) newAddCommand(usage, summary string, change *topology
 	addRequiredFlag(&change.ClientAddress, "client-address", "`host:port` at which clients reach the node")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		change.Node = arguments[0]
-		file, err := config.LoadTopology(topologyPath)
+		file, err := provision.LoadTopology(topologyPath, *directory)
 		if err = errors.Join(err, completeChange()); err != nil {
 			return WithExitCode(err, ExitUsage)
 		}

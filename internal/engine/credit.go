@@ -10,7 +10,7 @@ import (
 
 func (e *Executor) newGate() *admission.Gate {
 	env := &e.env
-	return admission.NewGate(admission.Config{NodeCount: len(env.Topology.Nodes), Random: rand.New(env.Random),
+	return admission.NewGate(admission.Config{NodeCount: env.Topology.CountCallerNodes(), Random: rand.New(env.Random),
 		GetLeader: env.Routes.GetLeader, GetUnsentCount: env.Routes.GetUnsentCount, SendProbe: e.sendCreditProbe})
 }
 

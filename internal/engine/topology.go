@@ -114,7 +114,7 @@ func (e *Executor) setTopology(next *topology.Topology) {
 	groupCount := len(next.Groups)
 	e.env.Topology = next
 	e.env.Revocations.SetGroupCount(groupCount)
-	e.env.Gate.SetNodeCount(len(e.env.Topology.Nodes))
+	e.env.Gate.SetNodeCount(next.CountCallerNodes())
 	e.runtime.SetGroupCount(groupCount)
 	for _, replica := range e.shards {
 		replica.SetGroupCount(groupCount)

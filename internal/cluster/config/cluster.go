@@ -48,7 +48,8 @@ type Cluster struct {
 // Site is one region of a Cluster.
 type Site struct {
 	Name string `toml:"name"`
-	// ShardCount and CoordinatorCount default to one for each node.
+	// ShardCount and CoordinatorCount default to one for each node, which stored data depends on. LoadTopology sets
+	// CoordinatorCount for a new cluster.
 	ShardCount       int `toml:"shards,omitempty"`
 	CoordinatorCount int `toml:"coordinators,omitempty"`
 	// Relays names the nodes that carry the site's traffic, in order of preference.

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 )
 
 const (
@@ -46,8 +48,9 @@ type Topology struct {
 	Retention map[string]Duration `toml:"retention,omitempty"`
 }
 
-// LoadTopology reads and validates the topology file at path.
-func LoadTopology(path string) (*Topology, error) {
+// LoadTopology reads and validates the topology file at path. stored, unless nil, is the cluster file that an earlier
+// init wrote.
+func LoadTopology(path string, stored *Cluster) (*Topology, error) {
 	t := &Topology{}
 	if err := DecodeFile(path, t); err != nil {
 		return nil, err
@@ -55,7 +58,11 @@ func LoadTopology(path string) (*Topology, error) {
 	if len(t.Changes) > 0 {
 		return nil, fmt.Errorf("%s lists changes, which only the topology command may make", path)
 	}
-	for _, step := range []func() error{t.resolveAuthentication, t.expandHosts, t.Validate, t.validateNodes} {
+	setCounts := func() error {
+		t.setCoordinatorCounts(stored)
+		return nil
+	}
+	for _, step := range []func() error{t.resolveAuthentication, t.expandHosts, setCounts, t.Validate, t.validateNodes} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -91,6 +98,21 @@ func (t *Topology) expandHosts() error {
 		site.Hosts = nil
 	}
 	return nil
+}
+
+// setCoordinatorCounts gives each site without a count that of stored, on which data depends, or else the default.
+func (t *Topology) setCoordinatorCounts(stored *Cluster) {
+	for index := range t.Sites {
+		site, machines := &t.Sites[index], map[string]bool{}
+		for _, member := range site.Nodes {
+			machines[topology.GetMachine(member.PeerAddress)] = true
+		}
+		count := topology.GetDefaultCoordinatorCount(len(machines))
+		if stored != nil && index < len(stored.Sites) {
+			count = len(stored.topology.Sites[index].Coordinators)
+		}
+		site.CoordinatorCount = cmp.Or(site.CoordinatorCount, count)
+	}
 }
 
 func (t *Topology) validateNodes() error {

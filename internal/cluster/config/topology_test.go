@@ -25,7 +25,7 @@ sites = [{name = "a", hosts = ["x"]}, {name = "b", hosts = ["x"]}, {name = "c", 
 			t.Fatal(err)
 		}
 		var actual []string
-		if loaded, err := LoadTopology(path); err != nil {
+		if loaded, err := LoadTopology(path, nil); err != nil {
 			actual = append(actual, err.Error())
 		} else {
 			for _, member := range loaded.members {
@@ -38,5 +38,33 @@ sites = [{name = "a", hosts = ["x"]}, {name = "b", hosts = ["x"]}, {name = "c", 
 	}
 	if address := loadValidTexts(t, nodeText, clusterText).GRPCListenAddress; address != "" {
 		t.Errorf("a node file without grpc-listen-address gave %q; expected no gRPC port", address)
+	}
+}
+
+func TestNewSitesHaveFewCoordinatorsAndStoredSitesKeepTheirs(t *testing.T) {
+	const text = `cluster-id = "test"
+sites = [{name = "a", hosts = ["p", "p"]}, {name = "b", hosts = ["q", "q", "r"]}, {name = "c", hosts = ["s", "t", "u", "v"]},
+  {name = "d", coordinators = 5, hosts = ["w"]}]
+`
+	path := filepath.Join(t.TempDir(), "topology.toml")
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := LoadTopology(path, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range []int{1, 2, 3, 5} {
+		if actual := loaded.Sites[index].CoordinatorCount; actual != expected {
+			t.Errorf("site %d has coordinators = %d, expected %d", index, actual, expected)
+		}
+	}
+	stored := loaded.Cluster
+	stored.Sites[2].CoordinatorCount = 0
+	if err := stored.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	if actual := len(stored.GetTopology().Sites[2].Coordinators); actual != 4 {
+		t.Errorf("a cluster file without the key gives 4 nodes %d coordinators, expected 4", actual)
 	}
 }

@@ -64,6 +64,12 @@ type Group struct {
 	Replicas []string `json:"replicas"`
 }
 
+// LoadTopology reads the topology file at path, for the deployment that directory holds or will hold.
+func LoadTopology(path, directory string) (*config.Topology, error) {
+	stored, _ := config.LoadCluster(filepath.Join(directory, clusterFileName)) // checkDirectory reports an invalid file.
+	return config.LoadTopology(path, stored)
+}
+
 // Initialize writes the deployment of topology to directory. In a directory that already holds the same
 // cluster, it rewrites the configuration files and issues only the certificates that are absent.
 func Initialize(ctx context.Context, directory string, topology *config.Topology) (*Deployment, error) {

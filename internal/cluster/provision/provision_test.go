@@ -51,7 +51,7 @@ func checkError(t *testing.T, err error, expected string) {
 func initializeText(t *testing.T, directory, text string) (*provision.Deployment, error) {
 	path := filepath.Join(t.TempDir(), "topology.toml")
 	checkNoError(t, os.WriteFile(path, []byte(text), 0o600))
-	topology, err := config.LoadTopology(path)
+	topology, err := provision.LoadTopology(path, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func TestInvalidClientChangeIsRefused(t *testing.T) {
 }
 
 func TestSampleTopologyIsValid(t *testing.T) {
-	topology, err := config.LoadTopology("../../../deploy/topology.toml")
+	topology, err := config.LoadTopology("../../../deploy/topology.toml", nil)
 	checkNoError(t, err)
 	if !topology.AuthenticateClients {
 		t.Error("the sample does not authenticate clients")
@@ -246,5 +246,23 @@ func TestAbsentClientsFileReplacesNoToken(t *testing.T) {
 		if !maps.Equal(readFiles(t, directory, ""), expected) {
 			t.Errorf("without the directory %s, a file has changed", movedName)
 		}
+	}
+}
+
+func TestRepeatedInitKeepsOneCoordinatorForEachNode(t *testing.T) {
+	directory := t.TempDir()
+	created, err := initializeText(t, directory, strings.Replace(topologyText, `name = "a"`, "name = 'a'\ncoordinators = 2", 1))
+	checkNoError(t, err)
+	// An earlier release wrote no count.
+	path := filepath.Join(directory, "cluster.toml")
+	stored, err := config.LoadCluster(path)
+	checkNoError(t, err)
+	stored.Sites[0].CoordinatorCount = 0
+	checkNoError(t, config.WriteFile(path, stored))
+
+	updated, err := initializeText(t, directory, topologyText)
+	checkNoError(t, err)
+	if len(updated.Groups) != len(created.Groups) {
+		t.Errorf("groups = %v; expected %v", updated.Groups, created.Groups)
 	}
 }

@@ -30,6 +30,7 @@ const (
 
 // Config configures a Gate.
 type Config struct {
+	// NodeCount is the number of nodes that share the burst of a destination.
 	NodeCount int
 	Random    *rand.Rand
 	// GetLeader returns the node to which a call for group would go.

@@ -63,7 +63,8 @@ func buildTopology(c *Config) (*topology.Topology, error) {
 	for index := range sites {
 		site := &sites[index]
 		site.Name = fmt.Sprintf("site-%02d", index+1)
-		site.ShardCount, site.CoordinatorCount = cmp.Or(c.ShardsPerSite, c.MachinesPerSite), c.CoordinatorsPerSite
+		site.ShardCount = cmp.Or(c.ShardsPerSite, c.MachinesPerSite)
+		site.CoordinatorCount = cmp.Or(c.CoordinatorsPerSite, topology.GetDefaultCoordinatorCount(c.MachinesPerSite))
 		for nodeIndex := range c.MachinesPerSite * c.NodesPerMachine {
 			site.Nodes = append(site.Nodes, fmt.Sprintf("%s-node-%d", site.Name, nodeIndex+1))
 		}

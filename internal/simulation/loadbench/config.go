@@ -47,7 +47,7 @@ func (c *Config) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&c.MachinesPerSite, "machines", 1, "machines at each site")
 	flags.IntVar(&c.NodesPerMachine, "nodes", 1, "nodes on each machine")
 	flags.IntVar(&c.ShardsPerSite, "shards", 0, "shards of each site (default one for each machine)")
-	flags.IntVar(&c.CoordinatorsPerSite, "coordinators", 0, "coordinators of each site (default as in a cluster file)")
+	flags.IntVar(&c.CoordinatorsPerSite, "coordinators", 0, "coordinators of each site (default as for the init command)")
 	flags.IntVar(&c.RelaysPerSite, "relays", 0, "relays of each site, on its last machines")
 	flags.IntVar(&c.CoreCount, "cores", 8, "cores of each machine; 0 for infinitely fast processors")
 	flags.DurationVar(&c.Processor.FrameCost, "write-cost", 40*time.Microsecond, "processor time of a socket write, at each end")

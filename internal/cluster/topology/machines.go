@@ -1,0 +1,25 @@
+package topology
+
+import "net"
+
+// maxDefaultCoordinators bounds the coordinators of a new site, because each exchanges messages with every shard.
+const maxDefaultCoordinators = 3
+
+// GetDefaultCoordinatorCount returns the number of coordinators of a new site with machineCount machines.
+func GetDefaultCoordinatorCount(machineCount int) int {
+	return min(machineCount, maxDefaultCoordinators)
+}
+
+// CountCallerNodes returns the number of nodes that start transactions at once: those that lead a coordinator.
+func (t *Topology) CountCallerNodes() (count int) {
+	for _, site := range t.Sites {
+		count += min(len(site.Nodes), len(site.Coordinators))
+	}
+	return count
+}
+
+// GetMachine returns the machine of a node with the given peer address. It is empty for an invalid address.
+func GetMachine(peerAddress string) string {
+	host, _, _ := net.SplitHostPort(peerAddress)
+	return host
+}
