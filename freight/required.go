@@ -8,8 +8,11 @@ import (
 )
 
 // CheckJSON refuses the JSON of a booking without a window or an amount, which would decode as 0, and one with an
-// empty payment, which would decode as no payment.
-func (*Booking) CheckJSON(data []byte) error {
+// empty payment, which would decode as no payment. b must be zero or the result of decoding data.
+func (b *Booking) CheckJSON(data []byte) error {
+	if b != nil && b.hasNonzeroRequiredFields() {
+		return nil
+	}
 	var present struct {
 		Berths  []struct{ Choices []struct{ Window any } }
 		Payment *struct {
@@ -35,11 +38,31 @@ func (*Booking) CheckJSON(data []byte) error {
 	return nil
 }
 
-// CheckJSON is Booking.CheckJSON for the member "booking".
-func (*Reservation) CheckJSON(data []byte) error { return checkBookingMember(data) }
+// hasNonzeroRequiredFields proves, without a second parse, that the JSON of b had every required member.
+func (b *Booking) hasNonzeroRequiredFields() bool {
+	for _, berth := range b.Berths {
+		if slices.ContainsFunc(berth.Choices, func(choice BerthWindow) bool { return choice.Window == 0 }) {
+			return false
+		}
+	}
+	return b.Payment.Amount != 0 && b.Payment.Site != ""
+}
 
 // CheckJSON is Booking.CheckJSON for the member "booking".
-func (*Amendment) CheckJSON(data []byte) error { return checkBookingMember(data) }
+func (r *Reservation) CheckJSON(data []byte) error {
+	if r != nil && r.Booking.hasNonzeroRequiredFields() {
+		return nil
+	}
+	return checkBookingMember(data)
+}
+
+// CheckJSON is Booking.CheckJSON for the member "booking".
+func (a *Amendment) CheckJSON(data []byte) error {
+	if a != nil && a.Booking.hasNonzeroRequiredFields() {
+		return nil
+	}
+	return checkBookingMember(data)
+}
 
 func checkBookingMember(data []byte) error {
 	var request struct{ Booking json.RawMessage }
