@@ -87,6 +87,7 @@ the choice.
 - [Relays against direct connections](relaying.md)
 - [The cost of the fixes since 4d098ff](release-comparison.md)
 - [Reliable tests](reliable-tests.md)
+- [A second JSON parse, and the keys that miss the cache](remaining-booking-costs.md)
 - [Reported gaps](reported-gaps.md)
 - [Restored checks](restored-checks.md)
 - [Retention and incremental backups](retention.md)
