@@ -13,10 +13,13 @@ type blankState struct {
 	blankPosition storage.Position
 }
 
-// loadBlankState requires that the log and the checkpoint are loaded.
+// loadBlankState requires that the log and the checkpoint are loaded. A replica with entries keeps its stored state until
+// the first tick, because the report of a frozen node must hold under the next plan, which may name no creator.
 func (g *group) loadBlankState() {
-	g.isBlank = g.isBlank || !g.hasEntries()
-	g.advanceBlankState()
+	if !g.hasEntries() {
+		g.isBlank = true
+		g.advanceBlankState()
+	}
 }
 
 // advanceBlankState runs in each tick, because a node may hear of a new cluster before the bootstrap reaches it.

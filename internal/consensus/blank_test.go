@@ -37,7 +37,8 @@ func TestBlankAndDamagedVotersElect(t *testing.T) {
 	requireEqual(t, "leader", c.getStatus(1).Leader, 0)
 }
 
-func TestPartialCopyCountsAsWholeLog(t *testing.T) {
+// newPartialCopyCluster returns a cluster whose node 2 has restarted with a part of the log, after it lost its disk.
+func newPartialCopyCluster(t *testing.T) *testCluster {
 	c := newSettledCluster(t, Config{CheckpointInterval: rareCheckpoints.CheckpointInterval, RetainedBytes: 1 << 30})
 	c.proposalBytes = maxAppendBytes / 2
 	c.commitProposals(1, 10)
@@ -46,6 +47,11 @@ func TestPartialCopyCountsAsWholeLog(t *testing.T) {
 	c.runFor(3 * time.Second)
 	c.restartNode(2, nil)
 	requireEqual(t, "setup: node 2 has entries", c.getStatus(2).LastIndex > 0, true)
+	return c
+}
+
+func TestPartialCopyCountsAsWholeLog(t *testing.T) {
+	c := newPartialCopyCluster(t)
 	requireEqual(t, "the replica may lack entries", c.getStatus(2).MayLackEntries, true)
 }
 
@@ -101,4 +107,16 @@ func TestCreatorStartsLaterDescriptor(t *testing.T) {
 			requireEqual(t, "the replica is blank", node.host.groupsByID[1].isBlank, test.isBlank)
 		})
 	}
+}
+
+// The report of a frozen node is that of a host which has loaded its replicas, and has had no tick.
+func TestPlanHidesStoredBlankState(t *testing.T) {
+	c := newPartialCopyCluster(t)
+	node := c.getNode(2)
+	node.plan = map[ident.GroupID]PlannedGroup{1: {Descriptor: *node.host.GetDescriptor(1), KeepsReplica: true, IsCreator: true}}
+	c.isolateNode(2)
+	c.restartNode(2, nil)
+	requireEqual(t, "the loaded replica may lack entries", c.getStatus(2).MayLackEntries, true)
+	c.runFor(time.Second)
+	requireEqual(t, "the running replica may lack entries", c.getStatus(2).MayLackEntries, false)
 }
