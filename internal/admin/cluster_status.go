@@ -140,7 +140,7 @@ func addChangingGroups(result *adminv1.ClusterStatus, layout *topology.Topology)
 	}
 }
 
-// termsByGroup has the highest term in which a reachable node leads each group.
+// termsByGroup has the term of the transactions of each group's latest reachable leader.
 type termsByGroup map[uint32]uint64
 
 func findLeaderTerms(nodes []*adminv1.NodeStatus) termsByGroup {
@@ -149,6 +149,16 @@ func findLeaderTerms(nodes []*adminv1.NodeStatus) termsByGroup {
 		for _, replica := range node.Replicas {
 			if replica.Leader == node.Name {
 				terms[replica.GroupId] = max(terms[replica.GroupId], replica.Term)
+			}
+		}
+	}
+	// A leader may have resumed the term of an earlier leadership.
+	for _, node := range nodes {
+		for _, usage := range node.Coordinators {
+			if usage.Roots > 0 && slices.ContainsFunc(node.Replicas, func(replica *adminv1.ReplicaStatus) bool {
+				return replica.GroupId == usage.CoordinatorId && replica.Leader == node.Name && replica.Term == terms[replica.GroupId]
+			}) {
+				terms[usage.CoordinatorId] = uint64(usage.Term)
 			}
 		}
 	}

@@ -105,7 +105,7 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 	case *protocol.ReleaseAck:
 		e.runtime.HandleReleaseAck(m)
 	case *protocol.SkipQuery:
-		if leader := e.findCoordinatorLeader(m.Owner.Transaction.Coordinator); leader != nil {
+		if leader := e.findCoordinatorLeader(m.Owner.Transaction.Coordinator); leader != nil && !leader.IsInterim() {
 			e.runtime.HandleSkipQuery(from, leader, m)
 		} else {
 			e.sendRouteInfo(from, m.Owner.Transaction.Coordinator)

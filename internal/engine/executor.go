@@ -258,6 +258,9 @@ func (e *Executor) proposeBatches() {
 
 // resetActivities fences and forgets every activity, and fails every request. The executor must lead no group.
 func (e *Executor) resetActivities(cause *txerror.Error) {
+	for _, replica := range e.coordinators {
+		replica.EndSuspension()
+	}
 	e.gateway.Close()
 	e.runtime.Reset(cause)
 }

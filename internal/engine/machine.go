@@ -95,6 +95,9 @@ func (m *machine) BecomeLeader(term uint64) {
 		m.shard.SetEnvironment(&m.port.executor.env)
 	}
 	m.replica.BecomeLeader(term)
+	if leader := m.port.executor.findCoordinatorLeader(m.group); leader != nil && leader.GetAwaitedOwner() != 0 {
+		m.engine.host.RequestHandover(m.group, leader.GetAwaitedOwner())
+	}
 	m.port.executor.wakeLoop()
 }
 

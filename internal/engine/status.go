@@ -111,7 +111,8 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 	}
 	for group := range e.machines {
 		shardLeader := e.findShardLeader(group)
-		isServing := (shardLeader != nil && shardLeader.IsServing()) || e.findCoordinatorLeader(group) != nil
+		coordinatorLeader := e.findCoordinatorLeader(group)
+		isServing := shardLeader != nil && shardLeader.IsServing() || coordinatorLeader != nil && !coordinatorLeader.IsInterim()
 		isHome := e.env.Topology.GetGroup(group).Replicas[0] == e.env.Self
 		status.IsSettled = status.IsSettled && (isServing == isHome || slices.Contains(exemptGroups, group))
 	}

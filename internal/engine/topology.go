@@ -186,6 +186,9 @@ func (e *Engine) closeMachine(group ident.GroupID) {
 	e.machines = slices.Delete(e.machines, index, index+1)
 	e.progress.RemoveGuard(group)
 	delete(executor.machines, group)
+	if replica := executor.findCoordinator(group); replica != nil {
+		replica.EndSuspension()
+	}
 	executor.shards = slices.DeleteFunc(executor.shards, func(replica *shard.Replica) bool { return replica.GetGroup() == group })
 	executor.coordinators = slices.DeleteFunc(executor.coordinators, func(replica *coordinator.Replica) bool { return replica.GetGroup() == group })
 	executor.gateway.SetCoordinators(executor.coordinators)

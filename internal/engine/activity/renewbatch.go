@@ -55,6 +55,7 @@ func (b *renewalBatch) renewNextHandles() {
 	}
 	if b.nextIndex == len(handles) {
 		b.link.Remove()
+		b.leader.ReserveTerm()
 		b.leader.SendConfirmed(protocol.Response{Deadline: env.Settings.Deadline, Ended: b.ended}, b.done)
 	}
 }

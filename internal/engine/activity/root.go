@@ -272,6 +272,19 @@ func (t *root) HandleStepDown(cause *txerror.Error) {
 	t.runtime.queueFunction(func() { t.finishStepDown(cause) })
 }
 
+// HandleSuspension implements coordinator.Root.
+func (t *root) HandleSuspension(cause *txerror.Error) {
+	if t.state != rootCommitting && t.state != rootConfirming {
+		t.fenceTree(cause)
+		return
+	}
+	if env := t.runtime.env; t.session != nil && env.Policy.ExpiresLocks {
+		// If the decision is lost, no revocation tells awaitRelease that locks may remain.
+		t.runtime.trackRelease(t.id, env.Clock.GetNow())
+	}
+	t.HandleStepDown(cause)
+}
+
 // getStepDownCause is not nil once the term has ended, which may be some steps before HandleStepDown.
 func (t *root) getStepDownCause() *txerror.Error {
 	if t.leader == nil {

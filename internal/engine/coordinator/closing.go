@@ -17,7 +17,7 @@ func (l *Leader) CloseAhead(nextRoundAt clock.Timestamp) {
 
 // DeferDecision reports whether the root of entry must wait for HandleDecisionTime before it takes a timestamp.
 func (l *Leader) DeferDecision(entry *Entry) (isDeferred bool) {
-	if l.env.Clock.GetNow() >= l.promised {
+	if l.env.Clock.GetNow() >= l.promised && !l.isSuspended {
 		return false
 	}
 	l.deferred.PushBack(&entry.deferredLink, entry)

@@ -51,8 +51,6 @@ type Membership struct {
 
 // Enrol makes the rounds to shard extend the transaction's release time, until Leave.
 func (l *Leader) Enrol(entry *Entry, shard ident.GroupID) *Membership {
-	// A leader that has stepped down gets no later topology.
-	l.streams = container.Extend(l.streams, int(shard)+1)
 	c := &l.getStream(shard).cohort
 	m := &Membership{cohort: c, entry: entry, enrolRound: c.round}
 	c.joining.PushBack(&m.link, m)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
@@ -32,6 +31,9 @@ type Root interface {
 	HandleDecisionTime()
 	// HandleStepDown reports the end of the term. The root must call End. A proposed decision may still commit.
 	HandleStepDown(cause *txerror.Error)
+	// HandleSuspension is HandleStepDown for a one-shot root, or one with a proposed decision, in a term that may
+	// continue. No revocation may follow, so the root must quiesce its calls before it ends.
+	HandleSuspension(cause *txerror.Error)
 	// HandleQuestion reports that a shard has asked about the transaction.
 	HandleQuestion(urgency protocol.Urgency)
 	// HandleFloorRaise asks to abort the transaction unless it is committing (rule N6).
@@ -71,9 +73,14 @@ type handover struct {
 
 // Leader is the state of a coordinator's leader in one term.
 type Leader struct {
-	replica  *Replica
-	env      *environment.Environment
-	term     uint32
+	replica *Replica
+	env     *environment.Environment
+	// term is that of the transactions. It is below raftTerm if the leader has resumed it (rule N8).
+	term, raftTerm uint32
+	// isReserved reports that the last proposed reservation has an owner.
+	isReserved, isSuspended bool
+	// interim is nil unless the log reserves an earlier term.
+	interim  *interimState
 	batcher  *replication.Batcher
 	feed     *feed.Server
 	handover handover
@@ -104,26 +111,39 @@ type Leader struct {
 	promptThrottle                timer.Throttle
 }
 
+// newLeader follows the empty entry of term, so the replica has applied every decision of earlier terms.
 func newLeader(replica *Replica, term uint32) *Leader {
 	env := replica.env
-	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group),
-		entries: map[uint64]*Entry{}, streams: make([]*stream, len(env.Topology.Groups)+1)}
-	env.Clock.MergeDurable(replica.promised)
+	l := &Leader{replica: replica, env: env, term: term, entries: map[uint64]*Entry{}}
+	l.startServing(term)
 	l.termStart = env.Clock.GetNow()
-	l.feed = feed.NewServer(env, replica.group, replica.changes, l.batcher)
-	// The replica has applied the empty entry of this term, and so every decision of earlier terms.
+	if replica.reservation.owner != 0 {
+		l.interim = &interimState{deadline: env.Clock.GetElapsed() + interimTimeout}
+		l.advanceInterim()
+		return l
+	}
 	replica.term = term
 	env.Revocations.RevokeTerms(replica.group, term)
+	return l
+}
+
+// startServing begins the leadership of raftTerm.
+func (l *Leader) startServing(raftTerm uint32) {
+	replica := l.replica
+	l.raftTerm, l.batcher = raftTerm, replication.NewBatcher(l.env, replica.group)
+	l.env.Clock.MergeDurable(replica.promised)
+	l.feed = feed.NewServer(l.env, replica.group, replica.changes, l.batcher)
 	l.batcher.BeginRecord(recordTick)
 	l.logLosses()
-	if replica.closed != 0 {
-		for index := range env.Topology.Groups {
-			if group := &env.Topology.Groups[index]; group.Role == topology.RoleShard {
-				l.getStream(group.ID).markDirty()
-			}
-		}
-	}
-	return l
+	l.restartStreams()
+}
+
+// stopServing ends the leadership of a Raft term.
+func (l *Leader) stopServing() {
+	l.batcher.Close()
+	l.handover.phase = handoverOneShot
+	l.feed.Close(l.newStepDownCause())
+	l.answers = container.Queue[lastCommitAnswer]{}
 }
 
 // GetGroup returns the coordinator's ID.
@@ -135,14 +155,17 @@ func (l *Leader) GetTerm() uint32 { return l.term }
 // GetTermStart returns the clock reading at which the replica became the leader.
 func (l *Leader) GetTermStart() clock.Timestamp { return l.termStart }
 
-// HasSteppedDown reports whether the term has ended.
-func (l *Leader) HasSteppedDown() bool { return l.isEnded }
+// HasSteppedDown reports whether the term has ended or is suspended.
+func (l *Leader) HasSteppedDown() bool { return l.isEnded || l.isSuspended }
 
 // GetStepDownCause returns the argument that each root gets in HandleStepDown, or nil until the term ends.
 func (l *Leader) GetStepDownCause() *txerror.Error { return l.stepDownCause }
 
 // IsAccepting reports whether the leader takes a new interactive or one-shot transaction.
 func (l *Leader) IsAccepting(isInteractive bool) bool {
+	if l.IsInterim() {
+		return false
+	}
 	if isInteractive {
 		// A drain starts its handovers only at the next tick, and only once a successor is eligible.
 		return l.handover.phase == handoverNone && l.env.DrainDeadline == 0
@@ -154,6 +177,9 @@ func (l *Leader) IsAccepting(isInteractive bool) bool {
 // A handover aborts interactive transactions. Only a drain is worth that, so the return of the
 // leadership to its home waits for as long as they stay open.
 func (l *Leader) prepareHandover() (isReady bool) {
+	if l.IsInterim() {
+		return !l.interim.isRevoking
+	}
 	h, now := &l.handover, l.env.Clock.GetElapsed()
 	if h.phase == handoverNone {
 		h.phase = handoverInteractive
@@ -161,7 +187,11 @@ func (l *Leader) prepareHandover() (isReady bool) {
 	if h.phase == handoverInteractive && (l.interactiveCount == 0 || l.env.DrainDeadline != 0 && now >= l.env.DrainDeadline) {
 		*h = handover{phase: handoverOneShot, deadline: now + handoverTimeout}
 	}
-	return h.phase == handoverOneShot && (len(l.entries) == l.interactiveCount || now >= h.deadline)
+	if h.phase != handoverOneShot {
+		return false
+	}
+	l.cancelReservation()
+	return len(l.entries) == l.interactiveCount && l.replica.reservation.owner == 0 || now >= h.deadline
 }
 
 // GetCounts returns the numbers of open one-shot and interactive transactions.
@@ -193,6 +223,7 @@ func (l *Leader) FindRoot(id ident.TransactionID) Root {
 // the prepared shards. retained is nil except in an interactive transaction. replacement may be nil.
 func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, retained *Retained, replacement *protocol.Replacement) {
 	invariant.Check(replacement == nil || slices.Contains(writers, replacement.Shard), "the shard of a replacement has voted")
+	invariant.Check(!l.isSuspended, "a suspended term defers its decisions (rule N8)")
 	invariant.Check(timestamp > l.promised, "a decision is above every promised timestamp (rule F9)")
 	commit := protocol.Commit{Term: l.term, Sequence: entry.ID.Sequence, Timestamp: timestamp, Failures: entry.root.GetFailures()}
 	commit.Replacement = replacement
@@ -235,6 +266,7 @@ func (l *Leader) End(entry *Entry) {
 
 func (l *Leader) handleApplied() {
 	l.batcher.CountApplied()
+	l.finishInterim()
 	for l.proposals.GetLength() > 0 && l.batcher.IsApplied(l.proposals.Get(0).batch) {
 		l.proposals.Pop().entry.root.HandleCommit()
 	}
@@ -245,13 +277,14 @@ func (l *Leader) handleApplied() {
 	}
 }
 
+func (l *Leader) newStepDownCause() *txerror.Error {
+	return txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d",
+		l.env.Topology.GetGroup(l.replica.group).Name, l.raftTerm)
+}
+
+// endTerm follows stopServing.
 func (l *Leader) endTerm() {
-	l.isEnded = true
-	l.batcher.Close()
-	l.handover.phase = handoverOneShot
-	l.stepDownCause = txerror.New(txerror.Unavailable, "the leader of coordinator %s stepped down in term %d",
-		l.env.Topology.GetGroup(l.replica.group).Name, l.term)
-	l.feed.Close(l.stepDownCause)
+	l.isEnded, l.stepDownCause = true, l.newStepDownCause()
 	l.sendConfirmedResponses()
 	(*stepDown)(l).HandleTimer()
 }
@@ -275,11 +308,15 @@ func (l *Leader) Advance() (hasMore bool) {
 	now, period := l.env.Clock.GetElapsed(), l.env.Settings.CohortPeriod
 	if l.inspectionTicker.Fire(now, period/10) {
 		isRoundDue := l.roundTicker.Fire(now, period)
+		if isRoundDue && l.interactiveCount == 0 {
+			l.cancelReservation()
+		}
 		for _, s := range l.streamList {
 			s.sendDueOutcomes(now)
 			s.cohort.sendDueRound(now, isRoundDue)
 		}
 	}
+	l.advanceInterim()
 	l.advanceRounds()
 	l.FlushOutcomes()
 	hasMore = l.feed.Advance(l.replica.closed)
@@ -288,7 +325,7 @@ func (l *Leader) Advance() (hasMore bool) {
 
 // FlushOutcomes sends the queued commits and releases.
 func (l *Leader) FlushOutcomes() {
-	if l.isEnded {
+	if l.HasSteppedDown() {
 		return
 	}
 	for count := l.dirty.GetLength(); count > 0; count-- {

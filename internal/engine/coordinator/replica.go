@@ -3,7 +3,8 @@
 //
 // Invariants (rules F6 and F9): decisions enter the log in timestamp order, so the clock reading of
 // the last applied entry is a closed timestamp; a decision is kept until every shard with writes has
-// it in its own log; and an applied entry revokes all earlier terms. An abort is never logged.
+// it in its own log; and an applied entry revokes all earlier terms, unless one is reserved (rule N8).
+// An abort is never logged.
 package coordinator
 
 import (
@@ -46,6 +47,8 @@ const (
 	recordRetainedRoot
 	// recordLosses is a list of protocol.Loss, which replaces the previous one.
 	recordLosses
+	// recordReservation is a reservation, which replaces the previous one.
+	recordReservation
 )
 
 // An Outcomes message ends once it has maxMessageCommits commits, or replacements of maxMessageBytes.
@@ -61,7 +64,7 @@ type Replica struct {
 	// OnCommit, if not nil, observes each decision that this replica applies.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 
-	// closed and term are those of the last applied entry.
+	// closed is that of the last applied entry, and term the oldest that it does not revoke.
 	closed      clock.Timestamp
 	term        uint32
 	undelivered undeliveredCommits
@@ -72,10 +75,12 @@ type Replica struct {
 	// promised is the timestamp of the last applied recordPromise.
 	promised clock.Timestamp
 	// losses has the forced recoveries that may have lost decisions, oldest first.
-	losses []protocol.Loss
+	losses      []protocol.Loss
+	reservation reservation
 
-	leader   *Leader
-	outcomes protocol.Outcomes
+	// leader or suspended is nil.
+	leader, suspended *Leader
+	outcomes          protocol.Outcomes
 }
 
 // NewReplica returns a replica of group, which Restore initializes.
@@ -91,7 +96,8 @@ func (c *Replica) GetLeader() *Leader { return c.leader }
 
 // Restore implements consensus.Machine.
 func (c *Replica) Restore(state []byte, records consensus.Records) error {
-	*c = Replica{env: c.env, group: c.group, OnCommit: c.OnCommit, changes: feed.NewLog(records)}
+	*c = Replica{env: c.env, group: c.group, OnCommit: c.OnCommit, suspended: c.suspended, changes: feed.NewLog(records)}
+	defer c.endRevokedSuspension()
 	c.undelivered.setGroupCount(len(c.env.Topology.Groups))
 	if len(state) == 0 {
 		return nil
@@ -110,7 +116,8 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	c.closed, c.term = reading, uint32(term)
+	c.closed, c.term = reading, c.reservation.getOpenTerm(uint32(term))
+	c.endRevokedSuspension()
 	c.env.Revocations.RevokeTerms(c.group, c.term)
 	c.retained.trimNonces()
 	c.retained.trimCommits(min(reading.Add(-retentionPeriod), c.env.Clock.GetAgeCutoff(retentionPeriod)))
@@ -127,9 +134,7 @@ func (c *Replica) SetGroupCount(groupCount int) {
 	if c.leader == nil {
 		return
 	}
-	knownCount := len(c.leader.streams)
-	c.leader.streams = container.Extend(c.leader.streams, groupCount+1)
-	for shard := knownCount; shard <= groupCount; shard++ {
+	for shard := 1; shard <= groupCount; shard++ {
 		if c.getUndelivered(ident.GroupID(shard)).GetLength() > 0 {
 			c.leader.getStream(ident.GroupID(shard)).markDirty()
 		}
@@ -183,6 +188,8 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 		c.promised = protocol.GetTimestamp(r)
 	case recordLosses:
 		c.losses = wire.GetList(r, protocol.ReadLoss)
+	case recordReservation:
+		c.reservation = readReservation(r)
 	case recordPosition:
 		c.closed, c.term, c.retained.forgotten = protocol.GetTimestamp(r), r.GetUint32(), protocol.GetTransactionID(r)
 	default:
@@ -200,6 +207,9 @@ func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	w.PutByte(recordPromise)
 	protocol.PutTimestamp(w, c.promised)
 	c.putLossState(w)
+	if c.reservation != (reservation{}) {
+		putReservation(w, c.reservation)
+	}
 	for shard, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {
 			commit := selectForShard(*queue.Get(index).commit, ident.GroupID(shard))
@@ -221,13 +231,26 @@ func (c *Replica) EndCheckpoint() { c.changes.EndCheckpoint() }
 func (c *Replica) GetFeedBytes() int64 { return c.changes.GetRetainedBytes() }
 
 // BecomeLeader implements consensus.Machine.
-func (c *Replica) BecomeLeader(term uint64) { c.leader = newLeader(c, uint32(term)) }
+func (c *Replica) BecomeLeader(term uint64) {
+	if c.suspended == nil {
+		c.leader = newLeader(c, uint32(term))
+		return
+	}
+	c.leader, c.suspended = c.suspended, nil
+	c.leader.resumeTerm(uint32(term))
+}
 
 // StepDown implements consensus.Machine.
 func (c *Replica) StepDown() {
 	leader := c.leader
 	c.leader = nil
-	leader.endTerm()
+	leader.stopServing()
+	if leader.isReserved && leader.mayContinueTerm() {
+		c.suspended = leader
+		leader.suspendTerm()
+	} else {
+		leader.endTerm()
+	}
 }
 
 // PrepareHandover implements consensus.Machine.
@@ -256,7 +279,7 @@ func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *pro
 	} else {
 		message.Acked = c.undelivered.lastAcks[shard]
 	}
-	message.Losses, message.IsFromLeader = c.losses, c.leader != nil
+	message.Losses, message.IsFromLeader = c.losses, c.leader != nil && !c.leader.IsInterim()
 	for byteCount := 0; index < queue.GetLength(); index++ {
 		if len(message.Commits) == maxMessageCommits || byteCount >= maxMessageBytes {
 			message.Closed, message.Term = message.Commits[len(message.Commits)-1].Timestamp, 0

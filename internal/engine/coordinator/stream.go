@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -30,12 +31,28 @@ type stream struct {
 }
 
 func (l *Leader) getStream(shard ident.GroupID) *stream {
+	// A leader that has stepped down gets no later topology.
+	if int(shard) >= len(l.streams) {
+		l.streams = container.Extend(l.streams, int(shard)+1)
+	}
 	if l.streams[shard] == nil {
 		s := &stream{leader: l, shard: shard, progressAt: l.env.Clock.GetElapsed()}
 		s.cohort.stream = s
 		l.streams[shard], l.streamList = s, append(l.streamList, s)
 	}
 	return l.streams[shard]
+}
+
+// restartStreams tells every shard the term, and repeats what an earlier leadership may have lost.
+func (l *Leader) restartStreams() {
+	for _, s := range l.streamList {
+		s.sentThrough, s.acked, s.cohort.needsFull = 0, 0, true
+	}
+	for index := range l.env.Topology.Groups {
+		if group := &l.env.Topology.Groups[index]; group.Role == topology.RoleShard && l.replica.closed != 0 {
+			l.getStream(group.ID).markDirty()
+		}
+	}
 }
 
 func (s *stream) markDirty() {

@@ -30,7 +30,7 @@ type forward struct {
 	// isOffloaded reports that the request could run without this coordinator. resubmitted is its ticket once it does.
 	isOffloaded bool
 	resubmitted activity.Ticket
-	// refusals has the coordinators that refused to begin an interactive transaction.
+	// refusals has the coordinators that refused to begin the transaction.
 	refusals []ident.GroupID
 	delivery route.Delivery
 	timer    timer.Timer
@@ -185,14 +185,18 @@ func (g *Gateway) HandleResult(from ident.NodeID, result *protocol.ForwardResult
 		g.env.Routes.RecordRefusal(&f.delivery)
 		f.resubmitRequest()
 	case f.message.Request.Kind == protocol.RequestBegin:
-		f.redirectBegin()
+		f.redirectTransaction()
+	case f.message.Request.Kind == protocol.RequestRun && g.env.Routes.GetLeader(f.message.Coordinator) == from:
+		g.env.Routes.RecordRefusal(&f.delivery)
+		f.redirectTransaction()
 	default:
 		g.env.Routes.Redispatch(&f.delivery)
 	}
 }
 
-// redirectBegin tries another coordinator, because a draining one refuses until its open transactions end.
-func (f *forward) redirectBegin() {
+// redirectTransaction tries another coordinator, because a draining one refuses until its open transactions end, and
+// an interim leader for up to a second.
+func (f *forward) redirectTransaction() {
 	routes := f.gateway.env.Routes
 	if !slices.Contains(f.refusals, f.message.Coordinator) {
 		f.refusals = append(f.refusals, f.message.Coordinator)

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -133,7 +134,12 @@ func (g *Gateway) chooseCoordinator(request *protocol.Request) ident.GroupID {
 		}
 	}
 	candidates := g.env.Topology.Sites[site].Coordinators
-	return candidates[g.rotation%len(candidates)]
+	group := candidates[g.rotation%len(candidates)]
+	if !g.env.Routes.IsRefusing(group) {
+		return group
+	}
+	g.env.Routes.Probe(group)
+	return cmp.Or(g.findSettledCoordinator([]ident.GroupID{group}), group)
 }
 
 // findSettledCoordinator returns a coordinator, not in excluded, that another node leads at its home, or
@@ -160,7 +166,15 @@ func (g *Gateway) findSettledCoordinator(excluded []ident.GroupID) ident.GroupID
 }
 
 func isAccepted(leader *coordinator.Leader, request *protocol.Request) bool {
-	return (request.Kind != protocol.RequestRun && request.Kind != protocol.RequestBegin) || leader.IsAccepting(request.Kind == protocol.RequestBegin)
+	switch request.Kind {
+	case protocol.RequestRun, protocol.RequestBegin:
+		return leader.IsAccepting(request.Kind == protocol.RequestBegin)
+	case protocol.RequestRunSnapshot, protocol.RequestFetchChanges, protocol.RequestAnnounce:
+		return true
+	default:
+		// An interim leader would report a transaction of the reserved term as aborted.
+		return !leader.IsInterim()
+	}
 }
 
 // findLeader returns the leader of group if it is on this node and accepts request.

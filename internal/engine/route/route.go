@@ -132,6 +132,9 @@ func (t *Table) IsAcceptedBy(group ident.GroupID, node ident.NodeID) bool {
 	return r.leader == node && !r.isRefusing && t.links.Connect(node) != 0
 }
 
+// IsRefusing reports that the leader of group has refused a message, and that no accepting one is known since.
+func (t *Table) IsRefusing(group ident.GroupID) bool { return t.getRoute(group).isRefusing }
+
 // RecordRefusal handles the refusal of a message by a node that does not lead.
 func (t *Table) RecordRefusal(delivery *Delivery) {
 	if r := t.getRoute(delivery.group); r.leader == delivery.Node {

@@ -1,0 +1,33 @@
+# A renewed hold survives an election
+
+**Problem.** On 40 machines with no injected fault, 1,338 of 100,000 holds were lost ([failures at peak](failures-at-peak.md)). A coordinator's leader that stalls for 300 ms is replaced,
+and its successor revoked the whole term, although the process and its roots were intact. Hosts that withhold processor time cause such stalls.
+
+## Options
+
+| option | result |
+| --- | --- |
+| The successor adopts the roots: they stay on their node and forward their commits | Not built. The successor must decide for roots that it cannot see, with a second path for commits, releases, rounds, skips and every request on a handle. |
+| Followers wait 1 s before they replace a leader with holds | Not built. Fresh quotes would wait that second for a silent site. |
+| The successor begins transactions of its own while the old term stays open | Not built. Revocations and releases have one term for each coordinator, so the returning owner could not revoke the successor's transactions. |
+| **The successor begins nothing and returns the leadership** | Built as rule N8. One process still makes all decisions of a term, so the term is like one whose log has stalled. It needs one log record and no message. |
+
+A handover needed nothing: it already waits for the interactive transactions, which `TestHandoverAbortsHold` now checks. Only a drain stops that wait, and then the roots end with their process.
+
+## What the design had to add
+
+- A new leader used to revoke in memory, because its empty entry proved that the old term was over. With a reservation that proof is gone, so the revocation counts only once it is applied.
+- A leader that stepped down abandoned its calls, and relied on the revocation. In a suspension none may follow, so one-shot roots abort in two phases.
+- The term is reserved at a renewal, whose answer waits for an entry anyway. Short sessions and one-shot transactions therefore write no record, and their coordinators fail over as before.
+- A new transaction that met the interim leader waited 888 ms in the test. It now goes to another coordinator, in under 150 ms.
+
+**A wrong guess.** The return seemed to need a message from the owner. The existing request for a handover already waits until its target has caught up.
+
+## Evidence
+
+The model has 6,114 states and no torn outcome, and each of its six clauses is necessary. A hold survived a pause of 1 s at all 22 phases of the timers, and is lost without the reservation.
+
+## Cost
+
+If a coordinator with renewed transactions goes silent, its locks last 1 s longer, also those of one-shot transactions. Requests on its handles wait for that second. A process that has
+ended costs one more log entry. The cleanup bound is unchanged, because no round is sent in a suspension.
