@@ -45,8 +45,8 @@ type event struct {
 // input has two queues, each in order.
 type input struct {
 	events []event
-	// commits has the entries of the groups that the node leads. They overtake events, because their
-	// transactions have already waited in that queue.
+	// commits has the entries of the groups that the node leads, and the renewals of its clients. They overtake
+	// events, because their transactions have already waited in that queue.
 	commits []event
 }
 

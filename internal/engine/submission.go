@@ -66,10 +66,15 @@ func (e *Engine) takeClientEvents() {
 	defer q.mutex.Unlock()
 	for index := range q.events {
 		s := q.events[index].submission
+		isRenewal := false
 		if s.port == nil {
-			s.port = e.selectRequestPort(s.request)
+			s.port, isRenewal = e.selectRequestPort(s.request), s.request.Kind == protocol.RequestRenew
 		}
-		s.port.events = append(s.port.events, q.events[index])
+		queue := &s.port.events
+		if isRenewal {
+			queue = &s.port.commits
+		}
+		*queue = append(*queue, q.events[index])
 	}
 	clearElements(&q.events)
 	q.isClosed = e.isClosed

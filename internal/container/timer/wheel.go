@@ -2,6 +2,8 @@
 package timer
 
 import (
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
@@ -59,4 +61,12 @@ func (w *Wheel) Advance(now clock.Timestamp, budget int) (hasMore bool) {
 		}
 	}
 	return w.expired.GetLength() > 0
+}
+
+// GetLateness returns by how much the next timer that Advance has left for its budget is overdue at now, or 0.
+func (w *Wheel) GetLateness(now clock.Timestamp) time.Duration {
+	if w.expired.GetLength() == 0 {
+		return 0
+	}
+	return now.Sub(min(w.expired.GetFront().due, now))
 }

@@ -198,7 +198,7 @@ func (r *Runtime) RefuseCalls(refusal admission.Refusal) *txerror.Error {
 // AdvanceAdmission starts or refuses the requests and calls that wait. hasInput reports that the executor has unhandled input.
 func (r *Runtime) AdvanceAdmission(hasInput bool) (hasMore bool) {
 	gate, now := r.env.Gate, r.env.Clock.GetElapsed()
-	gate.Advance(now, r.env.Clock.GetNow(), hasInput || r.scheduler.HasRunnableTasks())
+	gate.Advance(now, r.env.Clock.GetNow(), hasInput || r.scheduler.HasRunnableTasks() || r.isExtensionLate())
 	for waiter, refusal := range gate.DecideCalls() {
 		waiter.Owner.HandleAdmission(now-waiter.QueuedAt, refusal)
 		r.FinishStep()

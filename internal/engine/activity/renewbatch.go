@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"time"
+
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -17,13 +19,14 @@ type renewalBatch struct {
 	leader    *coordinator.Leader
 	request   *protocol.Request
 	done      func(protocol.Response)
+	arrivedAt time.Duration
 	nextIndex int
 	ended     []protocol.Ended
 	link      container.Link[*renewalBatch]
 }
 
 func (r *Runtime) renewHandles(leader *coordinator.Leader, request *protocol.Request, done func(protocol.Response)) {
-	b := &renewalBatch{runtime: r, leader: leader, request: request, done: done}
+	b := &renewalBatch{runtime: r, leader: leader, request: request, done: done, arrivedAt: r.env.Clock.GetElapsed()}
 	r.renewals.PushBack(&b.link, b)
 	b.renewNextHandles()
 }
@@ -34,6 +37,17 @@ func (r *Runtime) AdvanceRenewals() (hasMore bool) {
 		r.renewals.GetFront().renewNextHandles()
 	}
 	return r.renewals.GetLength() > 0
+}
+
+// isExtensionLate reports that the executor is behind with renewals, or with the timers that extend its roots. Each step
+// gives those a fixed budget, so their share of a starved executor rises only if new transactions wait.
+func (r *Runtime) isExtensionLate() bool {
+	env := r.env
+	lateness := env.Timers.GetLateness(env.Clock.GetNow())
+	if r.renewals.GetLength() > 0 {
+		lateness = max(lateness, env.Clock.GetElapsed()-r.renewals.GetFront().arrivedAt)
+	}
+	return lateness > env.Settings.CohortPeriod/2
 }
 
 func (b *renewalBatch) renewNextHandles() {

@@ -65,6 +65,11 @@ func mayRunTransaction(request *http.Request) bool {
 		!strings.HasPrefix(request.RequestURI, "/fencetx.admin.") && !strings.HasPrefix(request.RequestURI, "/grpc.")
 }
 
+// isRenewal reports whether request keeps open transactions alive.
+func isRenewal(request *http.Request) bool {
+	return strings.HasSuffix(request.RequestURI, "/Renew") || strings.HasSuffix(request.RequestURI, "/KeepAlive")
+}
+
 // ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := GetConnection(request.Context())
@@ -76,12 +81,17 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, request, err)
 		return
 	}
-	if err := h.Budget.AcquireBytes(requestOverheadBytes); err != nil {
+	acquire := (*Budget).AcquireBytes
+	if isRenewal(request) {
+		acquire = (*Budget).AcquireRenewalBytes
+	}
+	if err := acquire(h.Budget, requestOverheadBytes); err != nil {
 		WriteError(writer, request, err)
 		return
 	}
 	body := &chargedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, h.MaxBodyBytes), budget: h.Budget,
-		connection: connection, writer: writer, timeout: h.WriteTimeout, header: request.Header, maxBytes: h.MaxBodyBytes, ratio: 1}
+		connection: connection, writer: writer, timeout: h.WriteTimeout, header: request.Header, maxBytes: h.MaxBodyBytes, ratio: 1,
+		isRenewal: isRenewal(request)}
 	body.remainingBytes.Store(h.MaxBodyBytes)
 	defer body.releaseCharge()
 	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {
@@ -106,6 +116,7 @@ type chargedBody struct {
 	writer          http.ResponseWriter
 	timeout         time.Duration
 	progress        Progress
+	isRenewal       bool
 	isReleased      atomic.Bool
 	// remainingBytes is how much more the request can be charged. It is 0 after releaseCharge.
 	remainingBytes atomic.Int64
@@ -141,7 +152,9 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	expansion := GetExpansionBytes(b.readBytes+int64(count)) - GetExpansionBytes(b.readBytes)
 	b.readBytes += int64(count)
 	charge, acquire := min(int64(count)*b.ratio+expansion, remaining), b.budget.AcquireBytes
-	if expansion > 0 {
+	if b.isRenewal {
+		acquire = b.budget.AcquireRenewalBytes
+	} else if expansion > 0 {
 		acquire = b.budget.AcquireExpansion
 	}
 	if budgetErr := acquire(charge); budgetErr != nil {

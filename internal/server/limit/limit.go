@@ -26,6 +26,8 @@ const (
 	smallRequestBytes, expansionFactor, maxExpansionBytes = 4 << 10, 32, 2 << 20
 	// reservedDivisor is the inverse of the share of a Budget that no expansion takes, so that small requests pass.
 	reservedDivisor = 4
+	// renewalDivisor is the ratio of a Budget to the additional memory that only renewals take.
+	renewalDivisor = 8
 	// frameDivisor is the ratio of a Budget to the additional memory for the frames that streams are receiving.
 	frameDivisor = 4
 )
@@ -65,6 +67,11 @@ func (b *Budget) AcquireBytes(byteCount int64) error { return b.acquireBelow(b.m
 // AcquireExpansion is AcquireBytes for a charge that includes a result of GetExpansionBytes.
 func (b *Budget) AcquireExpansion(byteCount int64) error {
 	return b.acquireBelow(b.maxBytes-b.maxBytes/reservedDivisor, byteCount)
+}
+
+// AcquireRenewalBytes is AcquireBytes for a renewal, which passes while new work fills the Budget.
+func (b *Budget) AcquireRenewalBytes(byteCount int64) error {
+	return b.acquireBelow(b.maxBytes+b.maxBytes/renewalDivisor, byteCount)
 }
 
 func (b *Budget) acquireBelow(limit, byteCount int64) error {

@@ -30,6 +30,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// Requests that have started still add their responses, so the stream ends at maxOverflowBytes.
 	maxOverflowBytes = 4 * maxQueuedBytes
+	// reservedRenewalCount is the number of renewals that a stream takes beyond maxPendingRequests.
+	reservedRenewalCount = 1024
 	// minReportedBytes keeps the accounting of unsent responses off the path of a stream that keeps up.
 	minReportedBytes = 64 << 10
 	// backpressureDelay is the interval between checks of maxQueuedBytes, and the retry delay that a
@@ -183,11 +185,27 @@ func (c *clientStream) handleBatch(batch []byte) error {
 	if charge.err = c.service.budget.AcquireBytes(int64(len(batch))); charge.err == nil {
 		charge.byteCount = int64(len(batch))
 	}
-	err := exchange.ReadRequests(batch, func(id uint64, request *protocol.Request) { c.handleEntry(id, request, charge) })
+	defer c.finishCharge(charge)
+	return exchange.ReadRequests(batch, func(id uint64, request *protocol.Request) { c.handleEntry(id, request, charge) })
+}
+
+// chargeRenewal returns a separate charge for a renewal in a refused frame.
+func (c *clientStream) chargeRenewal(request *protocol.Request) *batchCharge {
+	const handleBytes = 64
+	// Only the arguments, which a renewal does not use, alias the frame.
+	request.Arguments = nil
+	charge, byteCount := &batchCharge{referenceCount: 1}, handleBytes*int64(1+len(request.Handles))
+	if charge.err = c.service.budget.AcquireRenewalBytes(byteCount); charge.err == nil {
+		charge.byteCount = byteCount
+	}
+	return charge
+}
+
+// finishCharge drops the reference with which charge was created.
+func (c *clientStream) finishCharge(charge *batchCharge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.releaseCharge(charge)
-	return err
 }
 
 // releaseCharge requires c.mutex.
@@ -216,6 +234,10 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 	if request == nil {
 		c.cancelRequest(id)
 		return
+	}
+	if request.Kind == protocol.RequestRenew && charge.err != nil {
+		charge = c.chargeRenewal(request)
+		defer c.finishCharge(charge)
 	}
 	expansion, err := c.acquireExpansion(request)
 	if err == nil {
@@ -273,7 +295,11 @@ func (c *clientStream) reserveTicket(id uint64, request *protocol.Request, charg
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.tickets) >= maxPendingRequests {
+	maxCount := maxPendingRequests
+	if request.Kind == protocol.RequestRenew {
+		maxCount += reservedRenewalCount
+	}
+	if len(c.tickets) >= maxCount {
 		failure := txerror.New(txerror.Overloaded, "the stream has %d pending requests, which is the limit", len(c.tickets))
 		failure.RetryAfter = backpressureDelay
 		return failure

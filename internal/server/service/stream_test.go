@@ -143,3 +143,35 @@ func BenchmarkAdmitRequest(b *testing.B) {
 		}
 	}
 }
+
+// countRefusedRenewals returns how many of the renewals that follow beginCount pending requests are refused.
+func countRefusedRenewals(t *testing.T, budget *limit.Budget, beginCount, renewalCount int) int {
+	s := &Service{submitter: silentSubmitter{}, budget: budget, drainContext: context.Background()}
+	c := &clientStream{service: s, caller: auth.Anonymous, queue: exchange.NewQueue(), tickets: map[uint64]engine.Ticket{}}
+	var renewals wire.Writer
+	for index := range renewalCount {
+		renewals.PutUint(uint64(beginCount+index) << 1)
+		protocol.AppendRequest(&renewals, &protocol.Request{Kind: protocol.RequestRenew})
+	}
+	if err := errors.Join(c.handleBatch(encodeRequests(beginCount)), c.handleBatch(renewals.Data)); err != nil {
+		t.Fatal(err)
+	}
+	return beginCount + renewalCount - len(c.tickets)
+}
+
+func TestFullStreamRefusesRenewal(t *testing.T) {
+	if count := countRefusedRenewals(t, limit.NewBudget(1<<30), maxPendingRequests, reservedRenewalCount+1); count != 1 {
+		t.Errorf("%d renewals were refused, expected only the one beyond the reserve", count)
+	}
+}
+
+func TestFullBudgetRefusesRenewal(t *testing.T) {
+	const maxBytes, reservedCount = 4096, 8
+	budget := limit.NewBudget(maxBytes)
+	if err := budget.AcquireBytes(maxBytes); err != nil {
+		t.Fatal(err)
+	}
+	if count := countRefusedRenewals(t, budget, 0, reservedCount+1); count != 1 {
+		t.Errorf("%d renewals were refused, expected only the one beyond the reserve", count)
+	}
+}
