@@ -88,7 +88,9 @@ the choice.
 - [The cost of the fixes since 4d098ff](release-comparison.md)
 - [Reliable tests](reliable-tests.md)
 - [A second JSON parse, and the keys that miss the cache](remaining-booking-costs.md)
+- [Renewals go before new work](renewals-before-new-work.md)
 - [Reported gaps](reported-gaps.md)
+- [A renewed hold survives an election](reserved-terms.md)
 - [Restored checks](restored-checks.md)
 - [Retention and incremental backups](retention.md)
 - [Clients, ports and roots](root-path.md)

@@ -27,6 +27,14 @@ A handover needed nothing: it already waits for the interactive transactions, wh
 
 The model has 6,114 states and no torn outcome, and each of its six clauses is necessary. A hold survived a pause of 1 s at all 22 phases of the timers, and is lost without the reservation.
 
+The simulator had no failure in 190 ordinary seeds, or in 183 with more sessions and with pauses and partitions of 0.4 to 1.4 s, in which owners resumed 323 terms.
+
+On real processes, `long-bookings` ran with five nodes and 3,000 holds, and two of the nodes were stopped for 0.9 s each. Both versions ran at once on four shared cores.
+
+| seed | holds lost before | holds lost with N8 | p99 of bookings, before and with N8 |
+| --- | --- | --- | --- |
+| 1 | 1,162 | 0 | 1,025 and 1,001 ms |
+
 ## Cost
 
 If a coordinator with renewed transactions goes silent, its locks last 1 s longer, also those of one-shot transactions. Requests on its handles wait for that second. A process that has
