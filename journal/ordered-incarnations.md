@@ -48,3 +48,8 @@ commit. Making it recover again when a member returned stopped the group. Neithe
 
 Several tests had used a false declaration to make a group lose a commit. They now start the silent nodes on old disks for a while, which
 has the same effect, and then return the newer disks.
+
+## IDs after a recovery that loses commits
+
+A simulator seed stopped a node with `duplicate node identity`. The two planned voters had lost the node's last ID, and agreed on a lower one. A former member then rejoined with the lost ID,
+which looked like a clone's. A counter now starts above the descriptor's `Generation`, which is an epoch that each such recovery raises by about a million.

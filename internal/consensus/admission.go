@@ -57,7 +57,10 @@ func (g *group) isVectorDurable() bool {
 func (g *group) beginIncarnation() {
 	h := g.host
 	vector := h.incarnations.table.GetOrCreateVector(g.id)
-	g.admission = admission{vector: vector, ownID: vector.AllocateID(h.config.Self, h.incarnation)}
+	// The voters of a forced recovery may have lost IDs that a former member knows. The epochs of two generations
+	// differ by more than the number of a node's starts.
+	ownID := vector.AllocateID(h.config.Self, h.incarnation, g.descriptor.Generation)
+	g.admission = admission{vector: vector, ownID: ownID}
 	g.admission.position = h.incarnations.appendVector(&h.wal, g.id)
 	g.recovery.nextRequestAt = 0
 	for _, m := range g.members {

@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
 // restartWithPlan continues group 1 on the running node source, and on second, which sets its replica aside.
@@ -84,4 +86,29 @@ func TestSalvagedReplicaAppendsEarly(t *testing.T) {
 	c.requireNoLeaderFor(3 * time.Second)
 	source.isStoreStalled = false
 	c.waitForLeader(2)
+}
+
+// Node 1 stands for a former member that is added again, and knows later starts of node 2 than the planned voters.
+func TestFormerMemberStopsRecoveredVoter(t *testing.T) {
+	c := newSettledCluster(t, Config{})
+	oldDisks := map[ident.NodeID]*memdisk.Disk{2: c.getNode(2).disk.Clone(), 3: c.getNode(3).disk.Clone()}
+	for range 10 {
+		c.restartNode(2, nil)
+		c.runFor(time.Second)
+	}
+	formerVector := maps.Clone(c.getNode(1).host.groupsByID[1].admission.vector)
+	c.crashNode(1)
+	c.crashNode(3)
+	c.restartNode(2, oldDisks[2])
+	c.getNode(3).disk = oldDisks[3]
+	c.startNode(3)
+	c.isolateNode(1)
+	c.startNode(1)
+	c.restartWithPlan(2, 3)
+	c.waitForLeader(2)
+	c.runFor(time.Second)
+	host := c.getNode(2).host
+	if host.groupsByID[1].mergeVector(formerVector); host.err != nil {
+		t.Fatalf("node 2 stopped: %v", host.err)
+	}
 }

@@ -34,9 +34,10 @@ func (id ID) IsAbove(other ID) bool {
 // Vector has the highest known ID of each present or former member of one group.
 type Vector map[ident.NodeID]ID
 
-// AllocateID records and returns an ID of the process nonce above the known one of node.
-func (v Vector) AllocateID(node ident.NodeID, nonce uint64) ID {
-	v[node] = ID{Counter: v[node].Counter + 1, Nonce: nonce}
+// AllocateID records and returns an ID of the process nonce above the known one of node, with a
+// Counter above minCounter.
+func (v Vector) AllocateID(node ident.NodeID, nonce, minCounter uint64) ID {
+	v[node] = ID{Counter: max(v[node].Counter, minCounter) + 1, Nonce: nonce}
 	return v[node]
 }
 

@@ -16,7 +16,7 @@ func TestMergeOrdersByCounterAndThenNonce(t *testing.T) {
 	if !reflect.DeepEqual(vector, expected) || !slices.Equal(raised, []ident.NodeID{2, 4}) {
 		t.Errorf("vector=%v and raised=%v, expected %v and [2 4]", vector, raised, expected)
 	}
-	if id := vector.AllocateID(2, 1); !id.IsAbove(expected[2]) {
+	if id := vector.AllocateID(2, 1, 0); !id.IsAbove(expected[2]) {
 		t.Errorf("AllocateID returned %v, expected an ID above %v", id, expected[2])
 	}
 }
