@@ -32,7 +32,7 @@ The detector stays as its fast input, because an average over seconds cannot lea
 | All move | 136, 143, 136 | 233, 268, 237 | 269, 308, 300 |
 | **The final version** | 137, 134, 134 | 242, 241, 233 | 302, 291, 293 |
 
-With `-sites 40 -records-per-site 500 -warm-up 14s -duration 6s` and seed 1, the booking p50 and p99 fell from 173 and 287 ms to 152 and 241 ms. Fifteen nodes were late, and twelve led no shard.
+With `-sites 40 -records-per-site 500 -warm-up 14s -duration 6s` and seed 1, the booking p50 and p99 fell from 173 and 287 ms to 152 and 241 ms. Sixteen nodes were late, and eleven led no shard.
 After a warm-up of 20 s, ten sites had no move in three minutes. Near saturation on even machines (one core, five times the default costs of messages and procedures, 1,700 and 2,100 bookings a second), no shard moved, and the p99 was 164 and 200 ms against 159 and 194 before.
 
 Much of the gain needs clients that leave, and both benchmarks let a client reach another site with no delay. A real client pays that round trip unless its site has another node.
