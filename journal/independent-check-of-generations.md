@@ -65,3 +65,10 @@ These checks had become weaker, and were repaired. Running every mutant of `test
 - A second recovery from a source that lacks the first one's minimum log looked like a silent loss. The planner already reported it.
 
 **Not checked on processes:** a full or damaged disk during a recovery, and clusters of over 8 nodes.
+
+## A hang that CI found afterwards
+
+The fix that makes a step wait for a pending restart had a race. An empty node joins a generation without a restart. If it
+did so between the step's reading of the state and its report, the step waited for a restart that never came, and
+`recover` timed out with nothing changed. `TestSupersededReplicaOutlivesItsSource` hung in 4 of about 57 runs on a loaded
+host. The step now reads the state again. No test forces that interleaving.

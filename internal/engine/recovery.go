@@ -39,7 +39,12 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 		}
 		return n.readStoredReport(running)
 	case state.Phase == generation.PhaseActive:
-		return n.Engine.buildReport(state)
+		report, err := n.Engine.buildReport(state)
+		// An empty node joins a generation without a restart, so the caller must not wait for one.
+		if err != nil && n.Config.Lifecycle.GetState().Generation != state.Generation {
+			return n.RunStep(step)
+		}
+		return report, err
 	default:
 		if report, isFound := n.Cache.FindReport(state); isFound {
 			return report, nil
