@@ -3,6 +3,7 @@ package hazards
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -182,4 +183,23 @@ func TestLostFallbackIsNotAwaited(t *testing.T) {
 	root.abortTransaction()
 	s.commitWriter(x, y)
 	s.requireConsistentView(first, reader.tryRead(y))
+}
+
+func TestRetryNeverAsksAboutItsAttempt(t *testing.T) {
+	// That is shorter than the delay after which any waiter asks about a holder.
+	const attemptTimeout = 100 * time.Millisecond
+	s := newScenario(t)
+	root := s.beginRoot(nodeA)
+	callee := root.callShard(shardX)
+	callee.writeRecords(1, x)
+	// The nested call takes the lock into the log.
+	callee.callShard(shardY)
+	s.crashNode(nodeX)
+	retry := protocol.Request{Kind: protocol.RequestRun, Timeout: attemptTimeout, Age: s.waitForResponse(root.request).Age}
+	writeX := func(a *activity.Activity) error { return putRecords(a, false, 1, []record{x}) }
+	for end := s.cluster.GetTime() + deadline/2; s.waitForResponse(s.submitBody(nodeA, retry, writeX)).Err != nil; {
+		if s.cluster.GetTime() > end {
+			t.Fatalf("the aborted attempt still blocks its retries after %s", deadline/2)
+		}
+	}
 }

@@ -98,6 +98,7 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 	request.hasBeenOldest, request.oldestSince = locks.waiters.getOldest() == request, now
 	request.querySibling(now)
 	table.addSkipQuery(request, now)
+	locks.questionEarlierAttempt(request.Transaction, now, inquirer)
 }
 
 // Cancel withdraws request, whose OnFinish is then not called. It reports false if the request has
@@ -225,6 +226,17 @@ func (l *recordLocks) questionHolders(waiter *Transaction, mayPreempt bool, now 
 		if t != waiter {
 			t.askCoordinator(urgency, now, inquirer)
 		}
+	}
+}
+
+// questionEarlierAttempt asks at once about the first holder, if that has the age of waiter. It is then probably an
+// aborted attempt of the same transaction, and a retry whose waits all end within questionDelay would never ask.
+func (l *recordLocks) questionEarlierAttempt(waiter *Transaction, now clock.Timestamp, inquirer Inquirer) {
+	for h := range l.iterateHolders() {
+		if t := h.transaction; t != waiter && t.Age == waiter.Age {
+			t.askCoordinator(protocol.UrgencyBlocking, now, inquirer)
+		}
+		return
 	}
 }
 
