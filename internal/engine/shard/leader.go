@@ -27,6 +27,8 @@ const (
 	maxStepBytes = 1 << 20
 	// probationMargin lets an insertion commit, so that its version is dropped before its probation ends.
 	probationMargin = time.Second
+	// slowLogMemory is how long a leader takes whole leases after one has half run out.
+	slowLogMemory = 3 * time.Second
 	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen.
 	MaxStaleness = 250 * time.Millisecond
 )
@@ -56,6 +58,8 @@ type Leader struct {
 
 	// inheritedLease is the end of the service of all earlier terms, and proposedLease this leader's last proposal.
 	inheritedLease, proposedLease clock.Timestamp
+	// Until fullLeaseUntil, which follows the start of the term or a slow commit, each renewal takes the whole lease.
+	fullLeaseUntil clock.Timestamp
 	// cancellationBatch is the last entry that cancelled a handover. Until it is applied, a successor may continue the lease.
 	cancellationBatch uint64
 	handover          handover
@@ -198,12 +202,23 @@ func (l *Leader) proposeLease(lease clock.Timestamp) {
 	protocol.PutTimestamp(l.batcher.BeginRecord(recordLease), l.proposedLease)
 }
 
-// renewLease renews early when an entry is due anyway, and otherwise leaves 60% of the lease for the commit.
+// renewLease always leaves 60% of the lease for the commit, and renews earlier when an entry is due anyway. While
+// entries commit promptly, such a renewal takes only 70%, because a successor must wait for all that remains.
 func (l *Leader) renewLease() {
-	lease := l.env.Settings.Lease
-	target := l.env.Clock.GetNow().Add(lease)
-	if gain := target.Sub(l.proposedLease); l.IsAccepting() && (gain > lease*2/5 || (gain > lease/10 && l.batcher.HasRecords())) {
-		l.proposeLease(target)
+	lease, now := l.env.Settings.Lease, l.env.Clock.GetNow()
+	if l.replica.lease.Sub(now) < lease/2 {
+		l.fullLeaseUntil = now.Add(slowLogMemory)
+	}
+	earlyLease, minGain := lease*7/10, lease/25
+	if now < l.fullLeaseUntil {
+		earlyLease, minGain = lease, lease/10
+	}
+	switch remaining := l.proposedLease.Sub(now); {
+	case !l.IsAccepting():
+	case remaining < lease*3/5:
+		l.proposeLease(now.Add(lease))
+	case remaining < earlyLease-minGain && l.batcher.HasRecords():
+		l.proposeLease(now.Add(earlyLease))
 	}
 }
 
