@@ -54,6 +54,8 @@ The candidate still had the faster decay of the offload ratio, which is describe
 
 Neither run meets the service level of 250 ms. A booking waits for about 18 leaders, and the better of three machines still pauses. Only a path without a single leader would avoid that.
 
+On even machines near the limit (42,000 a second for 18 s, final version), no shard moved and one node became late. The booking p99 was 256, 254 and 223 ms, against 2,152 (void), 354 (void) and 225 ms.
+
 ## A handover from a slow node
 
 With 250 ms of delay on each link, a handover took three delays: its entry, the acknowledgement and the request to campaign. The entry also exceeded a link's initial window. A slow node now
