@@ -68,11 +68,6 @@ END
 		for host in "${servers[@]:site*hosts_per_site:hosts_per_site}"; do
 			for ((node = 0; node < nodes_per_host; node++)); do printf '"%s", ' "$host"; done
 		done
-		printf ']\nrelays = ['
-		# The relays are on the site's first hosts, and alternate between the last two nodes of a host, which lead no group.
-		for ((relay = 1; relay <= ${RELAYS:-0}; relay++)); do
-			printf '"%s-node-%d", ' "$name" $((relay * nodes_per_host - (nodes_per_host > 1 && relay % 2 == 0)))
-		done
 		echo ']'
 	done
 	printf '\n[tuning]\n%s\n' "${TUNING:-}"

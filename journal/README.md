@@ -108,6 +108,7 @@ the choice.
 - [Slow machines, busy sites and cut links](slow-machines.md)
 - [The cost of snapshot reads and decoding](snapshot-read-cost.md)
 - [A minimum for the snapshot window](snapshot-window.md)
+- [Few coordinators, and paths that the source selects](source-selected-paths.md)
 - [Store work](store-work.md)
 - [Third independent check](third-independent-check.md)
 - [Page faults, wake-ups and the shard executor](thread-wake-ups.md)

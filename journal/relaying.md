@@ -1,5 +1,7 @@
 # Relays against direct connections
 
+The key `relays` and the routing below were later [replaced](source-selected-paths.md).
+
 **Decision:** both stay. A site without `relays` connects directly, which is right for one node a site. A cluster with several machines a site
 needs relays. Direct connections alone are commit `fcf2354`; relays arrived in `33f4eef`.
 

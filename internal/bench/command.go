@@ -95,7 +95,7 @@ func NewCommand() *cobra.Command {
 	})
 	flags.StringVar(&o.cluster.Elimination, "orphan-elimination", "", "hybrid, eager or lazy (default hybrid)")
 	flags.DurationVar(&o.cluster.Deadline.Duration, "deadline", 0, "transaction deadline of the cluster (default 3s)")
-	flags.Func("tuning", "a `line` of the nodes' tuning table, such as \"frame-interval='5ms'\"; may be repeated", o.cluster.Tuning.ApplyText)
+	flags.Func("tuning", "a `line` of the nodes' tuning table, such as \"tick-interval='5ms'\"; may be repeated", o.cluster.Tuning.ApplyText)
 	flags.Float64Var(&o.stealFactor, "uneven-machines", 0, "pause all nodes at random for 5 to 80 ms; a `factor` of 1 gives the steal time of busy cloud hosts")
 	flags.StringVar(&o.cluster.DataDirectory, "data-dir", "", "`directory` under which the cluster's data is created (default the temporary directory)")
 	flags.BoolVar(&o.isDataKept, "keep-data", false, "keep the cluster's data and logs")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
-	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -62,7 +61,7 @@ func (e *Engine) AdvanceDrain() (isDrained bool) {
 	isQuiet := !hasStalledPeer && now-state.quietSince >= roundTrip+exitMargin
 	// A change of path delays frames, so it waits until no peer expects a refusal.
 	if isQuiet && !state.hasWithdrawn && e.router.WithdrawRelay() {
-		state.hasWithdrawn, state.quietSince, isQuiet = true, now+relay.HandoverDelay, false
+		state.hasWithdrawn, state.quietSince, isQuiet = true, now, false
 	}
 	return isQuiet || now-state.startedAt >= exitTimeout
 }

@@ -41,6 +41,7 @@ func (e *Engine) rewindClock() {
 	e.logger.Warn("the fence clock is far ahead of its peers and is rewound", "now", int64(e.clock.GetNow()))
 	e.incarnation = e.newIncarnation()
 	e.links.Restart(e.incarnation)
+	e.router.Restart(uint32(e.incarnation))
 	e.clock.Rewind()
 	e.rounds.nextRoundAt = 0
 	for _, executor := range executors {

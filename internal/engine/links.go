@@ -11,16 +11,18 @@ import (
 
 func (e *Engine) initRouter(config *Config) {
 	e.router = relay.NewRouter(relay.Config{
-		Self:           config.Self,
-		Topology:       config.Topology,
-		BundleInterval: e.settings.FrameInterval,
-		GetElapsed:     e.clock.GetElapsed,
-		Counters:       &e.counters,
-		Transmit:       config.Send,
-		GetQueuedBytes: config.GetQueuedBytes,
-		Deliver:        e.deliverFrame,
-		IsDenylisted:   e.isDenylisted,
-		AllowsDetours:  !e.settings.IsPlacementFixed,
+		Self:              config.Self,
+		Topology:          config.Topology,
+		MaxDirectMachines: e.settings.MaxDirectMachines,
+		Process:           uint32(e.incarnation),
+		BundleInterval:    e.settings.FrameInterval,
+		GetElapsed:        e.clock.GetElapsed,
+		Counters:          &e.counters,
+		Transmit:          config.Send,
+		GetQueuedBytes:    config.GetQueuedBytes,
+		Deliver:           e.deliverFrame,
+		IsDenylisted:      e.isDenylisted,
+		AllowsDetours:     !e.settings.IsPlacementFixed,
 	})
 }
 
@@ -33,6 +35,7 @@ func (e *Engine) initLinks(config *Config, state generation.State) {
 		OnTopologyConflict: e.logTopologyConflict,
 		HasNoRaftPeer:      !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval:   e.getFrameInterval,
+		GetBundleDelay:     e.router.GetBundleDelay,
 		CommitInterval:     e.settings.ProposalInterval,
 		BulkBytes:          e.settings.BulkMessageBytes,
 		GetBaseRoundTrip:   e.health.GetBaseRoundTrip,

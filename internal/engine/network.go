@@ -75,7 +75,7 @@ func (e *Engine) HandleLinkDown(peer ident.NodeID) {
 		return
 	}
 	e.router.HandleLinkDown(peer)
-	if e.router.GetDetour(peer) == 0 {
+	if e.router.UsesConnection(peer) {
 		e.links.HandleLinkDown(peer)
 		e.host.ReportUnreachable(peer)
 	}

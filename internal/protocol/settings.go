@@ -106,6 +106,8 @@ type Settings struct {
 	MaxBulkBytes int
 	// BulkMessageBytes is the size above which a message between nodes is paced, and overtaken by others.
 	BulkMessageBytes int
+	// MaxDirectMachines is the size of the largest cluster whose nodes all connect directly. A larger one uses relays.
+	MaxDirectMachines int
 	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
 	// The steps of an extension round and of a coordinator's step-down are in proportion.
 	StepBudget int
@@ -146,6 +148,7 @@ func NewSettings() Settings {
 		ShardLimits:            ShardLimits{MaxBytes: 4 * MaxShardBytes, MaxLocks: 2_000_000},
 		MaxBulkBytes:           512 << 20,
 		BulkMessageBytes:       8 << 10,
+		MaxDirectMachines:      40,
 		StepBudget:             8192,
 		MaxRunningTransactions: 100_000,
 		MaxOpenTransactions:    150_000,

@@ -110,8 +110,11 @@ func drawConfig(seed uint64) config {
 		c.TopologyGoalCount = g.drawInt(2, 10)
 	}
 	if maxPerSite > 1 && g.drawBool(0.5) {
-		for index, site := range c.Sites {
-			c.Sites[index].Relays = site.Nodes[g.drawInt(0, len(site.Nodes)):]
+		// Only sites with several machines have relays.
+		c.Settings.MaxDirectMachines = 0
+		for index := range c.Sites {
+			site := &c.Sites[index]
+			site.Nodes = append(site.Nodes, fmt.Sprintf("%s-node-%d", site.Name, len(site.Nodes)+1))
 		}
 	}
 	if g.drawBool(0.5) {

@@ -36,20 +36,27 @@ func (s *scenario) filterLinks(dropsFrame func([]byte) bool, node ident.NodeID, 
 	}
 }
 
-// isDirectFrame reports that frame does not end with one of the four markers of a relay's bundle.
+// isDirectFrame reports that frame does not end with the marker of a relay's bundle.
 func isDirectFrame(frame []byte) bool {
 	return binary.LittleEndian.Uint32(frame[len(frame)-4:]) < math.MaxUint32-3
 }
 
-// Q and the other side exchange only the bundles of Q's relay, the spare node.
+// Q and the other side exchange only bundles. The relays are the spare node and a node that is added to site Z.
 func TestRelayedFrameHidesGeneration(t *testing.T) {
+	const nodeRelay = nodeSpare + 1
 	s := newScenario(t, withSpareNode(t), withReplicas(shardX, lossMembers...), func(config *harness.Config) {
-		config.Topology.FindSite("Q").Relays = []ident.NodeID{nodeSpare}
+		layout, err := config.Topology.ApplyChanges(topology.Change{Kind: topology.ChangeAddNode, Node: "relay", Site: "Z"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		config.Topology, config.Settings.MaxDirectMachines = layout, 0
 	})
+	s.partitionNode(nodeRelay, majorityNodes...)
 	s.recoverMinority()
 	s.restoreLinks()
 	s.partitionMinority(nodeA, nodeB, nodeX, nodeY, nodeP)
 	s.partitionNode(nodeZ, nodeQ)
+	s.partitionNode(nodeRelay, majorityNodes...)
 	s.filterLinks(isDirectFrame, nodeSpare, nodeQ)
 	s.runFor(progressTimeout)
 	s.requirePhase(generation.PhaseStopped, nodeQ)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -38,7 +39,8 @@ type fixture struct {
 	retriesEveryRefusal bool
 }
 
-// startFixture gives each site a shard and a coordinator, on one node or, with hasRelays, on three nodes behind a relay.
+// startFixture gives each site a shard and a coordinator, on one node or, with hasRelays, on the first three of six nodes. The
+// others are its relays.
 func startFixture(t *testing.T, siteCount int, hasRelays bool, options ...func(*harness.Config)) *fixture {
 	t.Helper()
 	if testing.Short() {
@@ -50,8 +52,7 @@ func startFixture(t *testing.T, siteCount int, hasRelays bool, options ...func(*
 		name := fmt.Sprintf("site-%d", index)
 		sites[index] = topology.SiteSpec{Name: name, Nodes: []string{name}, ShardCount: 1, CoordinatorCount: 1}
 		if hasRelays {
-			sites[index].Nodes = []string{name, name + "-b", name + "-c", name + "-relay"}
-			sites[index].Relays = sites[index].Nodes[3:]
+			sites[index].Nodes = []string{name, name + "-b", name + "-c", name + "-d", name + "-e", name + "-f"}
 		}
 	}
 	getRoundTrip := func(from, to int) time.Duration {
@@ -64,6 +65,7 @@ func startFixture(t *testing.T, siteCount int, hasRelays bool, options ...func(*
 	f := &fixture{t: t, layout: layout, bodies: map[string]func(*activity.Activity) ([]byte, error){}}
 	config := harness.Config{Seed: *seed, Topology: layout, Settings: protocol.NewSettings(), GetRoundTrip: getRoundTrip,
 		Procedures: map[string]activity.Procedure{"run": f.runBody}, DiskLatency: time.Millisecond, TaskLatency: 2 * time.Millisecond}
+	config.Settings.MaxDirectMachines = 0
 	for _, applyOption := range options {
 		applyOption(&config)
 	}
@@ -225,10 +227,11 @@ func (f *fixture) limitInterfaces() { limitByteRates(f, f.GetNodes()) }
 
 // limitRelayLinks is limitInterfaces for the links between relays, which it returns.
 func (f *fixture) limitRelayLinks() (links []*harness.Link) {
-	for _, from := range f.layout.Sites {
-		for _, to := range f.layout.Sites {
-			if from.Name != to.Name {
-				links = append(links, f.GetLink(from.Relays[0], to.Relays[0]))
+	plan := siteplan.New(f.layout, 0)
+	for from := range f.layout.Sites {
+		for to := range f.layout.Sites {
+			for _, path := range plan.ListPaths(from, to) {
+				links = append(links, f.GetLink(path.Egress, path.Ingress))
 			}
 		}
 	}

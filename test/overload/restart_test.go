@@ -2,30 +2,27 @@ package overload
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // The bookings have no retry, like holds.
 func TestRollingRestartAbortsTransaction(t *testing.T) {
-	for relayCount, name := range []string{"no relay", "one relay", "two relays"} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, 6, relayCount > 0, func(config *harness.Config) {
-				for index := range config.Topology.Sites {
-					site := &config.Topology.Sites[index]
-					site.Relays = site.Nodes[len(site.Nodes)-relayCount:]
-				}
-			})
+	for _, hasRelays := range []bool{false, true} {
+		t.Run("relays="+strconv.FormatBool(hasRelays), func(t *testing.T) {
+			f := startFixture(t, 6, hasRelays)
+			plan := siteplan.New(f.layout, 0)
 			load := f.startLoad(100, func() *txerror.Error { return f.runHotBooking(0) })
 			f.RunFor(2 * time.Second)
-			for _, id := range slices.Concat(f.layout.Sites[3].Nodes, f.layout.Sites[0].Relays, f.layout.Sites[2].Relays) {
+			for _, id := range slices.Concat(f.layout.Sites[3].Nodes, plan.GetRelays(0), plan.GetRelays(2)) {
 				f.drainAndRestart(id)
 			}
-			// The traffic returns to the first relays.
+			// The traffic returns to its first paths.
 			f.RunFor(12 * time.Second)
 			if summary := load.Summarize(0, f.GetTime()); summary.ErrorRatio > 0 {
 				t.Errorf("%s, expected no error", summary)

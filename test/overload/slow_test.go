@@ -195,15 +195,17 @@ func TestGeneralOverloadMovesNoShard(t *testing.T) {
 
 // Site 0 follows the shards and the coordinators of sites 1 and 5.
 func TestSlowFollowerDelaysNoCommit(t *testing.T) {
+	// The p99 of fewer than about 3,000 commits varies by more than the margin.
+	const duration = time.Minute
 	f := startFixture(t, 6, false)
 	load := f.startLoad(50, func() *txerror.Error {
 		site := 1 + 4*f.GetRandom().IntN(2)
 		return f.runAttempt(site, protocol.RequestRun, []activity.Call{f.newAdd(site, "0")})
 	})
-	healthy := f.measureLoads("healthy", 4*time.Second, load)[0]
+	healthy := f.measureLoads("healthy", duration, load)[0]
 	f.getHomeNode(0).CycleProcessor(10*time.Millisecond, 90*time.Millisecond)
 	f.measureLoads("onset", time.Second, load)
-	f.requireLatency(f.measureLoads("fault", 4*time.Second, load)[0], healthy.P99+5*time.Millisecond)
+	f.requireLatency(f.measureLoads("fault", duration, load)[0], healthy.P99+5*time.Millisecond)
 }
 
 func TestSinglePauseMovesNothing(t *testing.T) {

@@ -52,8 +52,8 @@ type Site struct {
 	// CoordinatorCount for a new cluster.
 	ShardCount       int `toml:"shards,omitempty"`
 	CoordinatorCount int `toml:"coordinators,omitempty"`
-	// Relays names the nodes that carry the site's traffic, in order of preference.
-	Relays []string `toml:"relays,omitempty"`
+	// RemovedRelays is read only to refuse it with the upgrade step.
+	RemovedRelays []string `toml:"relays,omitempty"`
 	// RoundTrips maps the names of other sites to their round trips. Either site of a pair may list it.
 	RoundTrips map[string]Duration `toml:"round-trips,omitempty"`
 	Nodes      []Member            `toml:"nodes"`
@@ -121,9 +121,14 @@ func (c *Cluster) Validate() error {
 		if len(site.Hosts) > 0 {
 			return fmt.Errorf("site %q lists hosts, which only the topology file of the init command may do", site.Name)
 		}
-		specs[index] = topology.SiteSpec{Name: site.Name, ShardCount: site.ShardCount, CoordinatorCount: site.CoordinatorCount, Relays: site.Relays}
+		if site.RemovedRelays != nil {
+			return fmt.Errorf("site %q has the key relays, but the cluster now selects its relays; "+
+				"delete that line from each site, which changes no stored data", site.Name)
+		}
+		specs[index] = topology.SiteSpec{Name: site.Name, ShardCount: site.ShardCount, CoordinatorCount: site.CoordinatorCount}
 		for _, member := range site.Nodes {
 			specs[index].Nodes = append(specs[index].Nodes, member.Name)
+			specs[index].Machines = append(specs[index].Machines, topology.GetMachine(member.PeerAddress))
 			member.hasTLS = c.AuthenticateClients
 			c.members = append(c.members, member)
 		}
@@ -226,6 +231,20 @@ func (c *Cluster) GetTopology() *topology.Topology { return c.topology }
 
 // GetMember returns the addresses of a node of the topology.
 func (c *Cluster) GetMember(id ident.NodeID) Member { return c.members[id-1] }
+
+// countColocatedNodes returns the number of nodes of the named node's site on its machine, or 0 for an unknown name.
+func (c *Cluster) countColocatedNodes(name string) (count int) {
+	node := c.topology.FindNode(name)
+	if node == nil {
+		return 0
+	}
+	for _, id := range c.topology.Sites[node.Site].Nodes {
+		if c.topology.GetNode(id).Machine == node.Machine {
+			count++
+		}
+	}
+	return count
+}
 
 // GetEmulatedDelay returns the one-way delay that a node adds to its frames to another.
 func (c *Cluster) GetEmulatedDelay(from, to ident.NodeID) time.Duration {

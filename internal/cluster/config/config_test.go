@@ -116,6 +116,9 @@ func TestLoadNodeNamesTheCause(t *testing.T) {
 		{nodeText + "log-level =\u00a0'info'\n", clusterText, `node.toml:7:12: unexpected character U+00A0`},
 		{nodeText + "log-level = “info”\n", clusterText, `node.toml:7:13: unexpected character U+201C`},
 		{nodeText + "log-level = 'loud'\n", clusterText, `node.toml:7:13:`},
+		{nodeText, replaceText(`name = "c"`, "name = 'c'\nrelays = []"), "selects its relays; delete that line"},
+		{nodeText + "[tuning]\nframe-interval = '20ms'\n", clusterText, "derives both; delete those lines"},
+		{nodeText + "[tuning]\nproposal-interval = '20ms'\n", clusterText, "derives both; delete those lines"},
 		{nodeText + "[tuning]\nheartbeat-interval = '1s'\n", clusterText, "election-timeout 300ms is less than twice tuning.heartbeat-interval 1s"},
 		{nodeText + "[tuning]\ncohort-period = '500ms'\n", "deadline = '2s'\n" + clusterText, "deadline 2s is less than 6 times tuning.cohort-period 500ms"},
 		{strings.Replace(nodeText, "b1", "z9", 1), clusterText, `name "z9" is not a node`},
@@ -191,5 +194,19 @@ func TestLargeClusterSurvivesWriteAndLoad(t *testing.T) {
 	}
 	if count := len(loaded.GetTopology().Nodes); count != 3000 || loaded.RoundTrips != cluster.RoundTrips || !reflect.DeepEqual(loaded.GetMember(3000), cluster.Sites[39].Nodes[74]) {
 		t.Errorf("loaded %d nodes, round trips %v, last member %+v", count, loaded.RoundTrips, loaded.GetMember(3000))
+	}
+}
+
+func TestMachineWithMoreNodesThanCoresProposesLessOften(t *testing.T) {
+	for nodeCount, expected := range map[int]time.Duration{runtime.NumCPU(): 10, runtime.NumCPU() + 1: 20} {
+		var members string
+		for index := 1; index < nodeCount; index++ {
+			members += fmt.Sprintf(`{name = "b-%d", peer-address = "127.0.0.1:%d", client-address = "127.0.0.1:%d"}, `,
+				index, 100+2*index, 101+2*index)
+		}
+		node := loadValidTexts(t, nodeText, strings.Replace(clusterText, `{name = "b1"`, members+`{name = "b1"`, 1))
+		if actual := node.GetSettings().ProposalInterval; actual != expected*time.Millisecond {
+			t.Errorf("ProposalInterval with %d nodes = %v, expected %d ms", nodeCount, actual, expected)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -62,6 +63,9 @@ type Node struct {
 // Tuning holds a node's optional parameters. A zero field selects the default. protocol.Settings
 // describes the fields of the same names.
 type Tuning struct {
+	// RemovedFrameInterval and RemovedProposalInterval are read only to refuse them with the upgrade step.
+	RemovedFrameInterval    Duration `toml:"frame-interval,omitzero"`
+	RemovedProposalInterval Duration `toml:"proposal-interval,omitzero"`
 	// TickInterval is the mean interval between iterations of the node's loop under load.
 	TickInterval Duration `toml:"tick-interval,omitzero"`
 	// ExecutorCount is the number of the engine's executors.
@@ -90,8 +94,6 @@ type Tuning struct {
 	CohortPeriod           Duration `toml:"cohort-period,omitzero"`
 	HeartbeatInterval      Duration `toml:"heartbeat-interval,omitzero"`
 	ElectionTimeout        Duration `toml:"election-timeout,omitzero"`
-	FrameInterval          Duration `toml:"frame-interval,omitzero"`
-	ProposalInterval       Duration `toml:"proposal-interval,omitzero"`
 	CheckpointInterval     Duration `toml:"checkpoint-interval,omitzero"`
 	CheckpointBytes        uint32   `toml:"checkpoint-bytes,omitempty"`
 	CacheBytes             uint64   `toml:"cache-bytes,omitempty"`
@@ -260,6 +262,8 @@ func (n *Node) validateTuning() error {
 		return fmt.Errorf("tuning.executor-count %d is outside the range %d to %d", n.Tuning.ExecutorCount, ident.MinExecutorCount, ident.MaxExecutorCount)
 	case n.Tuning.ParallelUtilization < 0 || math.IsNaN(n.Tuning.ParallelUtilization):
 		return fmt.Errorf("tuning.parallel-utilization %g is not positive", n.Tuning.ParallelUtilization)
+	case n.Tuning.RemovedFrameInterval.Duration != 0 || n.Tuning.RemovedProposalInterval.Duration != 0:
+		return errors.New("tuning has frame-interval or proposal-interval, but the node now derives both; delete those lines")
 	case n.Tuning.TickInterval.Duration > settings.HeartbeatInterval:
 		return fmt.Errorf("tuning.tick-interval %s exceeds tuning.heartbeat-interval %s", n.Tuning.TickInterval, settings.HeartbeatInterval)
 	case settings.ElectionTimeout < 2*settings.HeartbeatInterval:
@@ -286,8 +290,10 @@ func (n *Node) GetSettings() protocol.Settings {
 	if settings.HedgesAppends = runtime.GOMAXPROCS(0) > 1; tuning.HedgeAppends != nil {
 		settings.HedgesAppends = *tuning.HedgeAppends
 	}
-	settings.FrameInterval = cmp.Or(tuning.FrameInterval.Duration, settings.FrameInterval)
-	settings.ProposalInterval = cmp.Or(tuning.ProposalInterval.Duration, settings.ProposalInterval)
+	if n.Cluster.countColocatedNodes(n.Name) > runtime.NumCPU() {
+		// Each entry wakes the node and its followers, which then compete for the cores.
+		settings.ProposalInterval *= 2
+	}
 	settings.CheckpointInterval = cmp.Or(tuning.CheckpointInterval.Duration, settings.CheckpointInterval)
 	settings.CheckpointBytes = cmp.Or(int(tuning.CheckpointBytes), settings.CheckpointBytes)
 	settings.FeedRetention = cmp.Or(tuning.FeedRetention.Duration, settings.FeedRetention)

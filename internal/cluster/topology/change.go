@@ -229,7 +229,7 @@ func (t *Topology) addNode(change Change) error {
 		return fmt.Errorf("node name %.64q is empty or taken; the name of a removed node stays taken", change.Node)
 	}
 	id, site := ident.NodeID(len(t.Nodes)+1), &t.Sites[siteIndex]
-	t.Nodes = append(t.Nodes, Node{ID: id, Name: change.Node, Site: siteIndex})
+	t.Nodes = append(t.Nodes, Node{ID: id, Name: change.Node, Site: siteIndex, Machine: GetMachine(change.PeerAddress)})
 	site.Nodes = append(slices.Clip(site.Nodes), id)
 	return nil
 }
@@ -332,6 +332,6 @@ func (t *Topology) removeNode(change Change) error {
 	site := &t.Sites[node.Site]
 	node.IsRemoved = true
 	isRemoved := func(id ident.NodeID) bool { return id == node.ID }
-	site.Nodes, site.Relays = slices.DeleteFunc(slices.Clone(site.Nodes), isRemoved), slices.DeleteFunc(slices.Clone(site.Relays), isRemoved)
+	site.Nodes = slices.DeleteFunc(slices.Clone(site.Nodes), isRemoved)
 	return nil
 }

@@ -1,6 +1,10 @@
 package topology
 
-import "net"
+import (
+	"net"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
 
 // maxDefaultCoordinators bounds the coordinators of a new site, because each exchanges messages with every shard.
 const maxDefaultCoordinators = 3
@@ -18,8 +22,23 @@ func (t *Topology) CountCallerNodes() (count int) {
 	return count
 }
 
-// GetMachine returns the machine of a node with the given peer address. It is empty for an invalid address.
+// GetMachine returns the Node.Machine of a node with the given peer address. It is empty for an invalid address.
 func GetMachine(peerAddress string) string {
 	host, _, _ := net.SplitHostPort(peerAddress)
 	return host
+}
+
+// ListMachines returns the nodes of each machine of site, in the order of their first nodes.
+func (t *Topology) ListMachines(site int) (machines [][]ident.NodeID) {
+	indexes := map[string]int{}
+	for _, id := range t.Sites[site].Nodes {
+		name := t.GetNode(id).Machine
+		index, exists := indexes[name]
+		if !exists || name == "" {
+			index, machines = len(machines), append(machines, nil)
+			indexes[name] = index
+		}
+		machines[index] = append(machines[index], id)
+	}
+	return machines
 }

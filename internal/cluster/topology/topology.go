@@ -17,9 +17,6 @@ const ReplicaCount = 3
 // MaxGroupsPerSite bounds the shards, and the coordinators, of one site.
 const MaxGroupsPerSite = 1024
 
-// MaxRelaysPerSite bounds Site.Relays.
-const MaxRelaysPerSite = 4
-
 // MaxGroupCount bounds the groups of a cluster.
 const MaxGroupCount = ident.MaxGroupID
 
@@ -38,8 +35,8 @@ type SiteSpec struct {
 	Nodes []string
 	// ShardCount and CoordinatorCount default to one for each node.
 	ShardCount, CoordinatorCount int
-	// Relays are elements of Nodes.
-	Relays []string
+	// Machines has the Node.Machine of each element of Nodes, or is empty.
+	Machines []string
 }
 
 // Site is a region with its current nodes and the groups whose home it is. A removed site has no node, and keeps
@@ -49,8 +46,6 @@ type Site struct {
 	Nodes        []ident.NodeID
 	Shards       []ident.GroupID
 	Coordinators []ident.GroupID
-	// Relays carry the frames of the site's nodes, in order of preference. Without any, the nodes connect directly.
-	Relays []ident.NodeID
 	// IsAdded reports that version 0 lacks the site.
 	IsAdded bool
 
@@ -65,6 +60,8 @@ type Node struct {
 	ID   ident.NodeID
 	Name string
 	Site int
+	// Machine is the same for the nodes of a site that share a machine. A node without one has a machine of its own.
+	Machine string
 	// IsRemoved reports that the node has left the cluster. Its ID and its name are not used again.
 	IsRemoved bool
 }
@@ -126,12 +123,8 @@ func Build(sites []SiteSpec, getRoundTrip func(from, to int) time.Duration) (*To
 			t.Nodes = append(t.Nodes, Node{ID: id, Name: name, Site: index})
 			site.Nodes = append(site.Nodes, id)
 		}
-		for _, name := range spec.Relays {
-			position := slices.Index(spec.Nodes, name)
-			if position < 0 || slices.Contains(site.Relays, site.Nodes[position]) || len(site.Relays) == MaxRelaysPerSite {
-				return nil, fmt.Errorf("relays of site %q are %q; expected at most %d distinct nodes of that site", spec.Name, spec.Relays, MaxRelaysPerSite)
-			}
-			site.Relays = append(site.Relays, site.Nodes[position])
+		for position, machine := range spec.Machines {
+			t.GetNode(site.Nodes[position]).Machine = machine
 		}
 		t.Sites = append(t.Sites, site)
 	}

@@ -65,6 +65,10 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 			limit = min(limit, delay)
 			continue
 		}
+		if delay := s.getBundleDelay(l); delay > 0 {
+			limit = min(limit, delay)
+			continue
+		}
 		s.recordFrame(l, now)
 		s.transmitMessages(l)
 		l.isUrgent, l.needsHello = false, false

@@ -64,6 +64,8 @@ type Config struct {
 	HasNoRaftPeer bool
 	// GetFrameInterval returns the mean interval between frames to peer under load. It may be nil.
 	GetFrameInterval func(peer ident.NodeID) time.Duration
+	// GetBundleDelay returns the time for which a frame to peer would wait for its bundle. It may be nil.
+	GetBundleDelay func(peer ident.NodeID) time.Duration
 	// BulkBytes is the size above which a message is bulk. It is at least 8.
 	BulkBytes int
 	// GetBaseRoundTrip returns the round trip to peer without queues, or 0. It may be nil.

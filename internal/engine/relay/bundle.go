@@ -1,53 +1,55 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/retransmit"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// A bundle is envelopes and a marker: minMarker plus flags. A frame of package link ends with a length, which is far below minMarker.
+// A bundle is envelopes, the result of encodeStatus, the length of the envelopes, and minMarker. A frame of package link
+// ends with a length, which is far below minMarker.
 const (
-	markerBytes = 4
-	minMarker   = math.MaxUint32 &^ (flagProbe | flagReply)
-	// flagProbe asks for a bundle with flagReply. Any other bundle shows only that one direction works.
+	markerBytes, lengthBytes = 4, 4
+	minMarker                = math.MaxUint32 &^ (flagProbe | flagReply)
+	// The marker of a detour's probe has flagProbe, and that of its reply flagReply.
 	flagProbe, flagReply = 1, 2
 )
 
-// maxHopCount ends a cycle, which nodes with different lists of relays can form.
-const maxHopCount = 2 * topology.MaxRelaysPerSite
+const (
+	// maxBundleBytes is the size above which the next envelope starts a new bundle. Each hop forwards a bundle only once it
+	// has all of it.
+	maxBundleBytes = 32 << 10
+	// While more than maxForwardedBytes wait for all connections, a hop with more than minHopBytes gets no forwarded frame.
+	// A sender limits only its own frames, so nothing else bounds their sum.
+	maxForwardedBytes, minHopBytes = 256 << 20, 1 << 20
+	// queueCheckInterval separates the measurements of that sum, and the repeats of a withdrawal.
+	queueCheckInterval = 100 * time.Millisecond
+)
 
-// envelope is a frame that hopCount relays have forwarded.
+// envelope is a frame on its path. Its receiver forwards it to via, or to destination if via is 0, so no cycle can form.
 type envelope struct {
-	source, destination ident.NodeID
-	hopCount            byte
-	frame               []byte
+	source, destination, via ident.NodeID
+	frame                    []byte
 }
 
 func (e envelope) encodeFields(w *wire.Writer) {
 	w.PutUint32(uint32(e.source))
 	w.PutUint32(uint32(e.destination))
-	w.PutByte(e.hopCount)
+	w.PutUint32(uint32(e.via))
 	w.PutBytes(e.frame)
 }
 
 func decodeEnvelope(r *wire.Reader) envelope {
-	return envelope{source: ident.NodeID(r.GetUint32()), destination: ident.NodeID(r.GetUint32()), hopCount: r.GetByte(), frame: r.GetBytes()}
+	return envelope{source: ident.NodeID(r.GetUint32()), destination: ident.NodeID(r.GetUint32()),
+		via: ident.NodeID(r.GetUint32()), frame: r.GetBytes()}
 }
 
-// maxBundleBytes is the size above which the next envelope starts a new bundle. Each hop forwards a bundle only once it
-// has all of it.
-const maxBundleBytes = 32 << 10
-
-// queueEnvelope discards e if next is 0.
 func (r *Router) queueEnvelope(next ident.NodeID, e envelope) {
-	if next == 0 {
-		return
-	}
 	n := r.getNeighbour(next)
 	if len(n.bundle.Data) > maxBundleBytes {
 		n.fullBundles, n.bundle.Data = append(n.fullBundles, n.bundle.Data), nil
@@ -58,77 +60,144 @@ func (r *Router) queueEnvelope(next ident.NodeID, e envelope) {
 
 // Flush transmits the bundles that are due, and returns the time until the next one is, at most limit.
 func (r *Router) Flush(limit time.Duration) time.Duration {
-	now, interval := r.config.GetElapsed(), r.config.BundleInterval
-	r.checkLocalRelay(now)
-	r.checkPaths(now)
-	if r.relayTicker.Fire(now, probeInterval) {
-		r.measureQueues()
-		r.probeFirstRelays(now)
-		r.checkRelays(now)
-	}
-	r.releaseHeldEnvelopes(now)
+	now := r.config.GetElapsed()
+	r.runTimers(now)
 	for n := range r.pending.Iterate() {
+		interval := r.getInterval(n)
 		if delay := n.pacer.GetDelay(now, interval); delay > 0 && len(n.fullBundles) == 0 {
 			limit = min(limit, delay)
 			continue
 		}
 		n.pacer.Record(now, interval)
-		if len(n.bundle.Data) > 0 {
-			r.scheduleProbe(n, now)
+		last := n.bundle.Data
+		for _, envelopes := range n.fullBundles {
+			r.transmitBundle(n, envelopes, now)
 		}
-		for _, data := range n.fullBundles {
-			r.transmitBundle(n, data)
-		}
-		if n.bundle.Data = r.transmitBundle(n, n.bundle.Data)[:0]; cap(n.bundle.Data) > 8*maxBundleBytes {
+		if r.transmitBundle(n, last, now); cap(n.bundle.Data) > 8*maxBundleBytes {
 			n.bundle.Data = nil
 		}
-		n.fullBundles, n.flags = nil, 0
+		n.fullBundles = nil
 		n.pending.Remove()
 	}
 	return limit
 }
 
-func (r *Router) transmitBundle(n *neighbour, envelopes []byte) (bundle []byte) {
-	bundle = binary.LittleEndian.AppendUint32(envelopes, minMarker|n.flags)
+func (r *Router) runTimers(now time.Duration) {
+	r.checkPaths(now)
+	if len(r.localRelays) > 0 && r.selectionTicker.Fire(now, selectionInterval) {
+		r.selectPaths(now)
+	}
+	r.streams.Flush()
+	if r.leafTicker.Fire(now, leafPeriod) {
+		r.adaptLeafIntervals()
+	}
+	if r.queueTicker.Fire(now, queueCheckInterval) {
+		r.measureQueues()
+		r.repeatWithdrawal()
+	}
+}
+
+// transmitBundle leaves the buffer of envelopes, emptied, in n.bundle.
+func (r *Router) transmitBundle(n *neighbour, envelopes []byte, now time.Duration) {
+	if len(envelopes) > 0 {
+		n.bundleCount++
+	}
+	n.bundle.Data = envelopes
+	r.encodeStatus(&n.bundle, n, now, len(envelopes) > 0)
+	bundle := binary.LittleEndian.AppendUint32(n.bundle.Data, uint32(len(envelopes)))
+	bundle = binary.LittleEndian.AppendUint32(bundle, minMarker)
 	r.transmitData(n.id, bundle)
-	return bundle
+	n.bundle.Data = bundle[:0]
+}
+
+// splitBundle returns the parts of data, unless that is no bundle.
+func splitBundle(data []byte) (envelopes, status []byte, isBundle bool) {
+	end := len(data) - lengthBytes - markerBytes
+	if end < 0 || binary.LittleEndian.Uint32(data[end+lengthBytes:]) != minMarker {
+		return nil, nil, false
+	}
+	length := min(uint64(binary.LittleEndian.Uint32(data[end:])), uint64(end))
+	return data[:length], data[length:end], true
+}
+
+// VisitOwnFrames calls visit with each frame that sender has built in data, which it has passed to Config.Transmit.
+func VisitOwnFrames(sender ident.NodeID, data []byte, visit func(frame []byte)) {
+	visitSegment := func(segment []byte) {
+		if frame := retransmit.GetNewFrame(segment); len(frame) > 0 {
+			visit(frame)
+		}
+	}
+	envelopes, _, isBundle := splitBundle(data)
+	if !isBundle {
+		visitSegment(data)
+	}
+	for reader := (wire.Reader{Data: envelopes}); reader.HasMore(); {
+		if e := decodeEnvelope(&reader); e.source == sender && e.getProbeMarker() < minMarker {
+			visitSegment(e.frame)
+		}
+	}
 }
 
 // Receive handles a frame or a bundle from the connection to peer. It passes parts of data to Config.Deliver.
 func (r *Router) Receive(peer ident.NodeID, data []byte) {
-	end := len(data) - markerBytes
-	if end == 0 && binary.LittleEndian.Uint32(data) == withdrawalMarker {
-		r.handleWithdrawal(peer)
+	n := r.getNeighbour(peer)
+	envelopes, status, isBundle := splitBundle(data)
+	if !isBundle {
+		n.detour.recordDirectFrame()
+		r.deliverData(peer, data)
 		return
 	}
-	if end < 0 || binary.LittleEndian.Uint32(data[end:]) < minMarker {
-		r.getNeighbour(peer).detour.recordDirectFrame()
-		r.config.Deliver(peer, data)
-		return
+	if len(envelopes) > 0 {
+		n.bundleCount++
 	}
-	n, marker := r.getNeighbour(peer), binary.LittleEndian.Uint32(data[end:])
-	if n.heardUntil = r.config.GetElapsed() + announcementLifetime; marker&flagReply != 0 {
-		n.isDown, n.replyDeadline = false, 0
-	}
-	if marker&flagProbe != 0 {
-		n.flags |= flagReply
-		r.scheduleBundle(n)
-	}
+	r.mergeStatus(&wire.Reader{Data: status}, n, r.config.GetElapsed())
 	isDenylisted := r.config.IsDenylisted != nil && r.config.IsDenylisted(peer)
-	for reader := (wire.Reader{Data: data[:end]}); reader.HasMore(); {
+	for reader := (wire.Reader{Data: envelopes}); reader.HasMore(); {
 		switch e := decodeEnvelope(&reader); {
-		case reader.Err != nil || e.hopCount > maxHopCount || r.config.Topology.GetNode(e.destination) == nil,
-			isDenylisted && e.source != peer:
+		case reader.Err != nil || isDenylisted && e.source != peer:
 			r.config.Counters.DroppedFrames++
 		case e.destination == r.config.Self:
 			r.deliverEnvelope(peer, e)
 		default:
-			if e.getProbeMarker() != minMarker|flagProbe {
-				r.detourUsedUntil = r.config.GetElapsed() + pathTimeout
-			}
-			e.hopCount++
-			r.config.Counters.RelayedFrames++
-			r.routeEnvelope(e)
+			r.forwardEnvelope(e)
+		}
+	}
+}
+
+func (r *Router) forwardEnvelope(e envelope) {
+	next := cmp.Or(e.via, e.destination)
+	if !r.config.Topology.HasNode(next) || next == r.config.Self || r.isHopFull(next) {
+		r.config.Counters.DroppedFrames++
+		return
+	}
+	if e.getProbeMarker() != minMarker|flagProbe {
+		r.forwardedUntil = r.config.GetElapsed() + pathTimeout
+	}
+	r.config.Counters.RelayedFrames++
+	e.via = 0
+	r.queueEnvelope(next, e)
+}
+
+func (r *Router) isHopFull(hop ident.NodeID) bool {
+	return r.queuedBytes > maxForwardedBytes && r.config.GetQueuedBytes(hop) > minHopBytes
+}
+
+func (r *Router) measureQueues() {
+	r.queuedBytes = 0
+	for _, n := range r.neighbours {
+		if n != nil && r.config.GetQueuedBytes != nil {
+			r.queuedBytes += r.config.GetQueuedBytes(n.id)
+		}
+	}
+}
+
+func (r *Router) repeatWithdrawal() {
+	if !r.isWithdrawn {
+		return
+	}
+	for _, n := range r.neighbours {
+		if n != nil && n.isConnected {
+			r.scheduleBundle(n)
 		}
 	}
 }

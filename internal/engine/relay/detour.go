@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// probeInterval separates the probes of one detour.
+	probeInterval = 100 * time.Millisecond
 	// pathCheckInterval separates the checks of all direct links.
 	pathCheckInterval = 50 * time.Millisecond
 	// A peer that has been silent for silenceTimeout after a frame is probed directly, and one probeInterval later also
@@ -49,7 +51,7 @@ type detour struct {
 	successorProbeCount int
 }
 
-// sendDirect sends a frame to a destination for which IsDirect holds.
+// sendDirect sends a frame to a destination whose path has no relay.
 func (r *Router) sendDirect(destination ident.NodeID, frame []byte) {
 	d := &r.getNeighbour(destination).detour
 	switch {
@@ -213,7 +215,7 @@ func (e envelope) getProbeMarker() uint32 {
 func (r *Router) deliverEnvelope(via ident.NodeID, e envelope) {
 	marker := e.getProbeMarker()
 	if marker < minMarker {
-		r.config.Deliver(e.source, e.frame)
+		r.deliverData(e.source, e.frame)
 		return
 	}
 	switch sentAt := time.Duration(binary.LittleEndian.Uint64(e.frame)); {

@@ -18,7 +18,6 @@ func TestDetourTriesOnlyNearestNodes(t *testing.T) {
 	}
 	n := buildNetwork(t, sites)
 	for _, router := range n.routers {
-		router.config.AllowsDetours = true
 		for peer := range lastID {
 			if peer+1 != router.config.Self {
 				router.HandleLinkUp(peer + 1)
@@ -32,4 +31,12 @@ func TestDetourTriesOnlyNearestNodes(t *testing.T) {
 	if via := n.routers[sourceID-1].GetDetour(destinationID); via != lastID {
 		t.Errorf("the detour is through node %d, expected %d", via, lastID)
 	}
+}
+
+func TestWithdrawnNodeIsDetourOfLastResort(t *testing.T) {
+	n := newNetwork(t)
+	n.routers[5-1].WithdrawRelay()
+	n.isDropped = func(p packet) bool { return p.from != 5 && p.to != 5 }
+	n.runFor(time.Second)
+	n.requirePath(t, 2*time.Second, 5, replicaPeerID)
 }

@@ -67,8 +67,8 @@ func buildTopology(c *Config) (*topology.Topology, error) {
 		site.CoordinatorCount = cmp.Or(c.CoordinatorsPerSite, topology.GetDefaultCoordinatorCount(c.MachinesPerSite))
 		for nodeIndex := range c.MachinesPerSite * c.NodesPerMachine {
 			site.Nodes = append(site.Nodes, fmt.Sprintf("%s-node-%d", site.Name, nodeIndex+1))
+			site.Machines = append(site.Machines, fmt.Sprint(nodeIndex%c.MachinesPerSite))
 		}
-		site.Relays = site.Nodes[len(site.Nodes)-c.RelaysPerSite:]
 	}
 	return topology.Build(sites, func(from, to int) time.Duration {
 		return topology.GetRingRoundTrip(from, to, c.SiteCount, nearestRoundTrip, farthestRoundTrip)

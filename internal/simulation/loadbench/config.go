@@ -18,14 +18,14 @@ const maxNodeCount = 3000
 
 // Config describes a run. AddFlags describes the fields.
 type Config struct {
-	Seed                                              uint64
-	SiteCount, MachinesPerSite, NodesPerMachine       int
-	ShardsPerSite, CoordinatorsPerSite, RelaysPerSite int
-	CoreCount                                         int
-	Processor                                         harness.Processor
-	WakeLatency, DiskLatency                          time.Duration
-	StealFactor                                       float64
-	Settings                                          protocol.Settings
+	Seed                                        uint64
+	SiteCount, MachinesPerSite, NodesPerMachine int
+	ShardsPerSite, CoordinatorsPerSite          int
+	CoreCount                                   int
+	Processor                                   harness.Processor
+	WakeLatency, DiskLatency                    time.Duration
+	StealFactor                                 float64
+	Settings                                    protocol.Settings
 
 	Workload                string
 	OmitsExhaustedRecords   bool
@@ -48,7 +48,6 @@ func (c *Config) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&c.NodesPerMachine, "nodes", 1, "nodes on each machine")
 	flags.IntVar(&c.ShardsPerSite, "shards", 0, "shards of each site (default one for each machine)")
 	flags.IntVar(&c.CoordinatorsPerSite, "coordinators", 0, "coordinators of each site (default as for the init command)")
-	flags.IntVar(&c.RelaysPerSite, "relays", 0, "relays of each site, on its last machines")
 	flags.IntVar(&c.CoreCount, "cores", 8, "cores of each machine; 0 for infinitely fast processors")
 	flags.DurationVar(&c.Processor.FrameCost, "write-cost", 40*time.Microsecond, "processor time of a socket write, at each end")
 	flags.DurationVar(&c.Processor.KibibyteCost, "kibibyte-cost", 5*time.Microsecond, "processor time of 1,024 bytes, at each end")
@@ -61,6 +60,7 @@ func (c *Config) AddFlags(flags *flag.FlagSet) {
 	c.Settings = protocol.NewSettings()
 	flags.DurationVar(&c.Settings.FrameInterval, "frame-interval", c.Settings.FrameInterval, "the nodes' frame-interval")
 	flags.DurationVar(&c.Settings.ProposalInterval, "proposal-interval", c.Settings.ProposalInterval, "the nodes' proposal-interval")
+	flags.IntVar(&c.Settings.MaxDirectMachines, "max-direct-machines", c.Settings.MaxDirectMachines, "size of the largest cluster without relays")
 	flags.BoolVar(&c.Settings.IsPlacementFixed, "fixed-placement", false, "keep work on slow and busy nodes")
 
 	flags.StringVar(&c.Workload, "workload", "mix", fmt.Sprint("one of ", listWorkloads()))
@@ -91,8 +91,6 @@ func (c *Config) validateFields() error {
 	case c.SiteCount < 3 || c.MachinesPerSite < 1 || c.NodesPerMachine < 1 || nodeCount > maxNodeCount:
 		return fmt.Errorf("-sites %d, -machines %d and -nodes %d must be at least 3, 1 and 1, and give at most %d nodes",
 			c.SiteCount, c.MachinesPerSite, c.NodesPerMachine, maxNodeCount)
-	case c.RelaysPerSite < 0 || c.RelaysPerSite > c.MachinesPerSite:
-		return fmt.Errorf("-relays %d is outside 0 to -machines %d", c.RelaysPerSite, c.MachinesPerSite)
 	case c.CoreCount < 0:
 		return fmt.Errorf("-cores %d is negative", c.CoreCount)
 	case min(c.Processor.FrameCost, c.Processor.KibibyteCost, c.Processor.MessageCost, c.Processor.CallCost, c.Processor.TaskCost,
@@ -112,8 +110,8 @@ func (c *Config) validateFields() error {
 		return fmt.Errorf("-fault %q is not one of %v", c.Fault, slices.Sorted(maps.Keys(faults)))
 	case !slices.Contains(targets, c.Target):
 		return fmt.Errorf("-target %q is not one of %v", c.Target, targets)
-	case c.Target == targetRelay && c.RelaysPerSite == 0:
-		return fmt.Errorf("-target %s needs -relays", c.Target)
+	case c.Target == targetRelay && (c.MachinesPerSite == 1 || c.SiteCount*c.MachinesPerSite <= c.Settings.MaxDirectMachines):
+		return fmt.Errorf("-target %s needs -machines above 1, and more machines in all than -max-direct-machines", c.Target)
 	case !(c.TargetRatio >= 0 && c.TargetRatio <= 1):
 		return fmt.Errorf("-target-ratio %v is outside 0 to 1", c.TargetRatio)
 	case c.FaultStart >= c.Duration || c.FaultStart+c.FaultDuration > c.Duration:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/steal"
+	"github.com/galloway-freight/fencetx/internal/engine/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -103,7 +104,7 @@ func (r *run) listTargets(site int) (sets [][]*machine) {
 	case targetCoordinator:
 		ids = r.listEntryNodes(site)
 	case targetRelay:
-		ids = r.layout.Sites[site].Relays
+		ids = siteplan.New(r.layout, r.config.Settings.MaxDirectMachines).GetRelays(site)
 	default:
 		ids = r.layout.Sites[site].Nodes
 	}

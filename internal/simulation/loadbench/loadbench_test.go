@@ -53,7 +53,7 @@ func TestReportDependsOnlyOnConfig(t *testing.T) {
 // The inventory's large batches travel in fragments, and the relays forward bundles.
 func TestMeterAgreesWithEngineCounters(t *testing.T) {
 	t.Parallel()
-	for _, arguments := range []string{"", "-machines 3 -relays 1"} {
+	for _, arguments := range []string{"", "-machines 3 -max-direct-machines 0"} {
 		config := parseConfig(t, arguments+" -records-per-site 3000")
 		simulated, err := newCluster(config)
 		if err != nil {
@@ -138,7 +138,7 @@ func TestNodesShareCoresOfMachine(t *testing.T) {
 
 func TestBadConfigIsRefused(t *testing.T) {
 	for _, arguments := range []string{
-		"-sites 2", "-machines 601", "-relays 2", "-cores -1", "-uneven-machines 3", "-workload none", "-duration 700ms", "-timeout 0s",
+		"-sites 2", "-machines 601", "-cores -1", "-uneven-machines 3", "-workload none", "-duration 700ms", "-timeout 0s",
 		"-fault none", "-target none -fault kill", "-target relay -fault kill", "-target-ratio 2 -fault kill",
 		"-fault-start 2s -fault kill", "-slow-run-time 100ms -fault slow-node", "-warm-up -1s",
 	} {

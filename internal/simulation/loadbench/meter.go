@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -29,7 +30,7 @@ type traffic struct {
 	kinds        [math.MaxUint8 + 1]protocol.Traffic
 }
 
-// meter decodes the socket writes of all nodes. It follows the formats of the packages link and relay.
+// meter decodes the socket writes of all nodes. It follows the format of package link.
 type meter struct {
 	traffic
 	// machineIndexes is indexed by node ID.
@@ -64,28 +65,18 @@ func (m *meter) countWrite(from, to ident.NodeID, data []byte) {
 	m.byteCount += len(data)
 	m.writeCounts[m.machineIndexes[from]][m.machineIndexes[to]]++
 	m.peers[from][to] = struct{}{}
-	m.countData(data)
+	if !generation.IsAnnouncement(data) {
+		relay.VisitOwnFrames(from, data, m.countFrame)
+	}
 }
 
-// countData counts a frame, which ends with the length of its messages, or a bundle, which ends with a far larger marker.
-func (m *meter) countData(data []byte) {
-	const suffixBytes = 4
-	end := len(data) - suffixBytes
-	if end < 0 || generation.IsAnnouncement(data) {
-		return
-	}
-	if length := int(binary.LittleEndian.Uint32(data[end:])); length <= end {
-		m.frameCount++
-		m.trailerBytes += len(data) - length
-		m.countBody(data[:length])
-		return
-	}
-	for reader := (wire.Reader{Data: data[:end]}); reader.HasMore(); {
-		_, _ = reader.GetUint32(), reader.GetUint32() // The source and the destination.
-		if hopCount, frame := reader.GetByte(), reader.GetBytes(); hopCount == 0 {
-			m.countData(frame)
-		}
-	}
+// countFrame counts a frame, which ends with the length of its messages.
+func (m *meter) countFrame(frame []byte) {
+	const lengthBytes = 4
+	length := int(binary.LittleEndian.Uint32(frame[len(frame)-lengthBytes:]))
+	m.frameCount++
+	m.trailerBytes += len(frame) - length
+	m.countBody(frame[:length])
 }
 
 // countBody counts the messages of a frame. A message in several fragments counts at its first one, with all its bytes.
