@@ -15,3 +15,15 @@
 Refusing new work whenever a hold is short of time would let one silent shard stop every coordinator. Letting rounds overtake calls and outcomes changes the order on which rule F8 relies.
 
 **Evidence.** Each of the three changes has a deterministic test and a mutant.
+
+On real processes, five nodes had 30,000 holds and 5,000 bookings a second, and then shared one core with two busy loops for 7 s. The versions alternated, and the new one also had
+[reserved terms](reserved-terms.md).
+
+| seed | holds lost before | holds lost now |
+| --- | --- | --- |
+| 1 | 0 | 0 |
+| 2 | 5,088, of which 4,474 expired | 0 |
+| 3 | 0 | 0 |
+
+Other load on the host varied widely between the runs, so one loss in three does not establish the gain, and the share of each change is unknown.
+A first attempt put the generator on the starved cores too. It was void, because the generator's lag reached 9 s.

@@ -34,8 +34,12 @@ On real processes, `long-bookings` ran with five nodes and 3,000 holds, and two 
 | seed | holds lost before | holds lost with N8 | p99 of bookings, before and with N8 |
 | --- | --- | --- | --- |
 | 1 | 1,162 | 0 | 1,025 and 1,001 ms |
+| 2 | 1,100 | 0 | 1,000 and 927 ms |
+| 3 | 1,087 | 0 | 914 and 967 ms |
+
+With 5,000 holds beside `--uneven-machines 1`, neither version lost one in a run of 30 s, so those pauses do not reproduce the loss. The run on 40 machines was not repeated.
 
 ## Cost
 
 If a coordinator with renewed transactions goes silent, its locks last 1 s longer, also those of one-shot transactions. Requests on its handles wait for that second. A process that has
-ended costs one more log entry. The cleanup bound is unchanged, because no round is sent in a suspension.
+ended costs one more log entry: in one pair of runs of `coordinator-crash` with 1,000 holds, the last lock was free in 0.65 s, against 0.45 s before. The cleanup bound is unchanged, because no round is sent in a suspension.
