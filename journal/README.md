@@ -58,6 +58,7 @@ the choice.
 - [A port for gRPC](grpc-port.md)
 - [The gRPC port's own transport](grpc-transport.md)
 - [A key's digest that cannot decide](inconclusive-key-digests.md)
+- [An independent check of the changes to failovers](independent-check-of-failover-changes.md)
 - [An independent check of generations and of the clients' error rule](independent-check-of-generations.md)
 - [Independent check](independent-check.md)
 - [Queued effects, assertions and poison](invariants.md)

@@ -1,0 +1,55 @@
+# An independent check of the changes to failovers
+
+**Problem.** The work on failovers changed several protocol rules at once, and their authors wrote their tests. A model-labelled tester who wrote none of them
+read each change, chose the promise that it could break, and aimed at that for about 35 minutes on 4 shared cores. The samples are therefore small.
+
+## Method
+
+Random faults rarely reach a new branch, so three temporary builds *amplified* one. They removed the conditions that only limit how often the branch runs, and kept those that its safety needs.
+All simulator seeds were new, and had the tag `invariants`. Each run on real processes had 60 to 80 s of load and faults, and a checker replayed the clients' history.
+
+| change | promise at risk | what was tried |
+| --- | --- | --- |
+| F5: an aborted root abandons a lost operation | No orphan sees an inconsistent state | 438 seeds. Amplified, 216 seeds: the root abandons the call without waiting for a new leader. |
+| A new shard leader serves snapshots from its last entry on | Snapshots are consistent and fresh | The same seeds. The amplified build also asserted that no checkpoint's clock reading is below that of an applied entry. Read: restored votes, the gate of a restore, and the followers' write sets. |
+| Clients leave a silent node after 300 ms | An ID takes effect once; only `outcome_unknown` may have committed | Read each caller of `WithCallerRepeat`. Two runs on real processes with pauses, kills and partitions, one of them on uneven machines. |
+| N7: a slow leader resigns right behind its handover entry | No lost commit; one leader serves | Amplified, 216 seeds and one run on real processes: every handover leaves early, whatever its lease, and copies about 16 versions. |
+| N8: reserved terms | An outcome never changes; a hold's read locks last until its commit | 265 seeds. Amplified, 158 seeds: every term is reserved, and a coordinator loses its followers about twice a second. Terms resumed 1,868 times, 145 of them with an open interactive transaction. One run on real processes with faults of 0.45 to 1.3 s. The sweep below. |
+| Selected paths, retransmission, and the timers of relayed pairs | Each frame is a fence; a call runs at most once | Amplified, 152 seeds and one run on 12 real processes: every site has relays. That build also had the shorter leases and the retry's question. |
+| Fewer default coordinators; no key `relays` | Stored data opens | Two clusters of the previous release were upgraded. In one, `add-node` kept the stored counts. The other was refused with the upgrade step, and became ready after it. |
+
+The sweep ran 1,000 scripted interleavings in the three variants. A renewed hold writes two shards and reads a third. Its coordinator is paused or cut off once or twice, for 0.3 to 1.6 s,
+while commits, aborts and queries arrive through several nodes. Every reported outcome equalled the final one, both writes agreed with it, no rival passed the read lock of a hold that committed,
+and a written record was free after each wait for the release.
+
+## What was found
+
+No run lost a commit or gave a wrong answer. One of the 1,229 seeds above found a fault of the forced recovery, which none of these changes had caused.
+
+A plan had salvaged a blank replica, which ends its blank state in memory until it logs a record. The command was interrupted and repeated before that record. The frozen node's report applied
+the first plan, and so showed a complete replica. The second plan therefore omitted the group and named no creator, the replica was blank again, and the group stayed stopped.
+
+| fix | result |
+| --- | --- |
+| Log a record when the blank state ends | The seed passes, but a freeze can still precede that record's sync. |
+| A loaded replica with entries reports its stored state until its first tick | Chosen. The seed passes, because the second plan includes the group. `TestPlanHidesStoredBlankState` fails without it. |
+
+The fault was not reproduced on real processes.
+
+Three guesses were wrong:
+
+- A resumed term releases a transaction whose decision it had proposed. That looked like a lost write, but a shard applies a message's commits first, and no release after a gap.
+- Refused requests can now share an age. Roots of one step always could, and an age decides only who waits.
+- `add-node` might have given an old cluster the new default number of coordinators. It reads the stored file.
+
+## Changed tests
+
+The changed tests of leader placement, of the followers' write sets and of reserved terms follow their code. Thirteen tests of relay restarts and withdrawals went with the earlier relays.
+Their successors were compared only by name. The test of large results behind relays is no longer an expected failure, although its issue is open: it passes because none of its 36 seeds is among the rare ones that miss.
+
+## Not checked
+
+- The TypeScript client's silence check, the retry hints, the renewals' priority, the skipped parse of a booking's JSON, and the start of incarnation IDs above the generation were read. No test aimed at them.
+- Shorter leases, the retry's question and the followers' write sets met only random faults.
+- No cluster had more than 40 machines or relays on separate hosts, and no run used TLS or the race detector.
+- No gain in speed was measured again, and no run provoked a move for lateness on purpose.
