@@ -19,6 +19,9 @@ The figures are from `BenchmarkEngines/application` at 30,000 a second, for one 
 
 That is 2 to 8%, and only for freight's types. An application's own `CheckJSON` can do the same.
 
+**The gain did not show on real processes.** In three alternating pairs of `application` on 40 sites at 24,000 a second for 8 s, node CPU was 0.829, 0.838 and 0.871 ms a booking before, and
+0.868, 0.867 and 0.930 after. The host withheld processors, mostly from the runs after the change, and the last of those was overloaded (p99 1,874 ms).
+
 ## Which keys reach Pebble
 
 We had guessed that cold counters do, and planned to retain them compactly. A throwaway patch logged every 50th background read in one run of
@@ -34,6 +37,19 @@ We had guessed that cold counters do, and planned to retain them compactly. A th
 
 So retaining counters would gain nothing at 50,000 records a site. By the code, existing bookings are read by cancels and repeats, and existing windows by cancels and by claims that
 find them taken; the samples do not name the operation. A cancel deletes its windows without reading them, but the shard loads each value, because a snapshot may need it as a version.
+
+## Seven processors a node
+
+`mix` on 17 sites at 30,000 a second for 6 s, on one 32-core machine, in three alternating rounds. The host withheld processors unevenly, so the runs settle no default.
+
+| node | CPU a booking, ms | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| One processor | 0.298, 0.269, 0.248 | 143, 140, 139 | 205, 199, 196 |
+| `GOMAXPROCS=7` | 0.438, 0.435, 0.457 | 132, 131, 137 | 184, 182, 191 |
+| The same with `parallel-utilization=0.9`, which keeps the executors on the loop below that load | 0.470, 0.352, 0.346 | 146, 131, 131 | 212, 180, 181 |
+
+Seven processors cost about 1.6 times as much on the same hardware. In two of three runs the higher threshold saved 20% at the same latency. It is the next thing to try,
+in longer runs and beside `uneven` and a failover, where a busy node needs its threads.
 
 ## Not built
 
