@@ -26,6 +26,10 @@ Each row is one run of seed 1, with a verified final state. Rows marked *before*
 | 4 | **direct, 3 coordinators** | 100 | 23 | 23 | 2.5 | 31 | 125/180 | 0 |
 | 4 | relays, 3 coordinators | 100 | 31 | 17 | 2.1 | 14 | 138/215 | 0 |
 
+The rows with relays precede the rule for large transfers. With it, seed 2 has 145/230 ms, and seed 3 with a paused relay 146/547 ms.
+On 42 real processes (14 sites of 3, four cores, 100 bookings a second), one relay was killed and another paused for 2 s: p99 was 235 ms,
+0.26% of the bookings were retried, none failed, and the final state was verified.
+
 Most of the gain at this size is from the coordinators. Relays cost about 20 ms at the median and 45 ms at p99, and bound the peers.
 
 Below about 40 machines, relays save little and cost latency, so such a cluster has none. Forty machines with one node each are known to work
@@ -49,6 +53,9 @@ A relay's machine also leads a shard here. Its failure causes the retries and mo
   460 KB on the next path made that one look silent. The p99 of small transactions was 1.5 s. Keeping transfers on a slow path was not enough:
   32 of 36 seeds still exceeded 500 ms. Now a destination with over 32 KiB in flight moves only after its own timeout, and the 36 seeds have
   281 to 461 ms. The first relays had 317 to 603 ms.
+- **A catch-up counted as lateness.** Fewer probe replies on detours changed the course of `TestCatchUpOnSlowLinksUsesTheirRateAndCausesNoElection`,
+  which failed on 3 of 12 seeds before and after. The transfer's queue made its sender late, so the shard moved to the replica that had just
+  caught up. [Lateness](leader-placement.md) now omits the windows of a catch-up.
 
 ## Not built
 

@@ -99,6 +99,7 @@ func (e *Engine) initHealth(config *Config) {
 		Clock:              e.clock,
 		Logger:             e.logger,
 		IterationInterval:  maxAdvanceInterval,
+		IsSendingCatchUp:   func() bool { return e.links.IsSendingCatchUp() },
 		IsDirect:           e.router.IsDirect,
 		HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1,
 	})

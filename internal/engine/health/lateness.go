@@ -45,10 +45,14 @@ func (m *Monitor) computeTypicalLateness() time.Duration {
 	return m.computeTypicalDelay(func(r *Report) time.Duration { return r.Lateness })
 }
 
-// updateLateness omits the windows of a gross fault, which has its own hold time.
+// updateLateness omits the windows of a gross fault, which has its own hold time, and those of a catch-up,
+// which ends before a shard could move to the lagging replica.
 func (m *Monitor) updateLateness(delay time.Duration) {
 	report := &m.report
 	if report.SlowCause != CauseNone && m.now-m.detector.lastOutlierAt < slowThreshold {
+		return
+	}
+	if m.config.IsSendingCatchUp != nil && m.config.IsSendingCatchUp() {
 		return
 	}
 	report.Lateness = m.lateness.addWindow(delay, m.window.length)

@@ -69,3 +69,12 @@ func TestNodeIsNotLateWithoutBetterNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchUpAddsNoLateness(t *testing.T) {
+	m, usual := newTestMonitor(), Report{Lateness: time.Millisecond}
+	runWindows(m, usual, time.Millisecond, time.Minute)
+	m.config.IsSendingCatchUp = func() bool { return true }
+	if runWindows(m, usual, 12*time.Millisecond, time.Minute); m.report.IsLate {
+		t.Errorf("after a catch-up the report is %+v", m.report)
+	}
+}

@@ -179,6 +179,16 @@ func (s *Set) GetUnsentRaftBytes(peer ident.NodeID, group ident.GroupID) int {
 	return s.getLink(peer).findQueuedStream(protocol.GetRaftStream(group)).byteCount
 }
 
+// IsSendingCatchUp reports that a snapshot or committed entries wait in a lane to any peer.
+func (s *Set) IsSendingCatchUp() bool {
+	for l := range s.pendingBulk.Iterate() {
+		if l.bulk.lanes[laneCatchUp].byteCount > 0 || l.bulk.lanes[laneSuccessor].byteCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // expediteBeforeBulk makes the earlier messages of each link leave now, so that no fragment overtakes one.
 func (s *Set) expediteBeforeBulk() {
 	for l := range s.pendingBulk.Iterate() {
