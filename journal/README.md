@@ -48,6 +48,7 @@ the choice.
 - [Range locks, affinities and indexes](finding.md)
 - [The first success](first-success.md)
 - [Flow control for each destination](flow-control.md)
+- [Placement and failover changes on forty machines](forty-machines-with-placement.md)
 - [A booking in one wide-area round](freight-booking.md)
 - [Composition and amendments](freight-composition.md)
 - [Fresh snapshots](fresh-snapshots.md)

@@ -123,6 +123,8 @@ func TestRevokedTermResumes(t *testing.T) {
 func TestCutOffOwnerKeepsLocks(t *testing.T) {
 	s := newScenario(t, withLazyElimination)
 	s.openRenewedHold()
+	// With any link left, a detour reconnects A, which then rightly keeps its hold.
+	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ)
 	s.electSuccessor()
 	if err := s.tryWriter(time.Second+4*deliveryDelay, 1, x).Err; err != nil {
 		t.Errorf("the lock of the cut-off owner remains: %v", err)
@@ -156,6 +158,8 @@ func TestSuspendedTermLosesDecision(t *testing.T) {
 	s.executeRequest(nodeA, newRenewal(handle))
 	deliverPrepare := s.holdLinks(nodeX, nodeA)
 	commit := s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+	// No detour may reconnect A to its followers.
+	s.partitionNode(nodeA, nodeB, nodeY, nodeZ)
 	s.electSuccessor()
 	s.runFor(cohortPeriod)
 	s.requireSetup(!s.leadsCoordinatorA(nodeA), "A has not stepped down")
