@@ -18,15 +18,21 @@ All simulator seeds were new, and had the tag `invariants`. Each run on real pro
 | Selected paths, retransmission, and the timers of relayed pairs | Each frame is a fence; a call runs at most once | Amplified, 152 seeds and one run on 12 real processes: every site has relays. That build also had the shorter leases and the retry's question. |
 | Fewer default coordinators; no key `relays` | Stored data opens | Two clusters of the previous release were upgraded. In one, `add-node` kept the stored counts. The other was refused with the upgrade step, and became ready after it. |
 
+A last build had all these changes without amplification. It ran 202 seeds, and once on real processes with eleven kinds of faults.
+
 The sweep ran 1,000 scripted interleavings in the three variants. A renewed hold writes two shards and reads a third. Its coordinator is paused or cut off once or twice, for 0.3 to 1.6 s,
 while commits, aborts and queries arrive through several nodes. Every reported outcome equalled the final one, both writes agreed with it, no rival passed the read lock of a hold that committed,
 and a written record was free after each wait for the release.
 
 ## What was found
 
-No run lost a commit or gave a wrong answer. One of the 1,229 seeds above found a fault of the forced recovery, which none of these changes had caused.
+Within the conditions of the promises, no run lost a commit or gave a wrong answer. Two of the 1,431 seeds failed, both after the loss of two disks of one group.
 
-A plan had salvaged a blank replica, which ends its blank state in memory until it logs a record. The command was interrupted and repeated before that record. The frozen node's report applied
+**Open: a partial transaction without a gap.** Two of the three replicas of a coordinator and of two shards restarted on other disks, 0.3 s after a transaction's commit timestamp.
+The third replica was elected in each group, and had the decision. No group reported a loss, `recover` had no plan, and the transaction stayed installed on one of its two shards.
+The probable cause is that the third replica lacked one shard's vote, and that no node had evidence of that entry. That was not confirmed. The trace has no resumed term, but no run without these changes excludes them.
+
+**Fixed: a group that a repeated recovery leaves stopped.** A plan had salvaged a blank replica, which ends its blank state in memory until it logs a record. The command was interrupted and repeated before that record. The frozen node's report applied
 the first plan, and so showed a complete replica. The second plan therefore omitted the group and named no creator, the replica was blank again, and the group stayed stopped.
 
 | fix | result |
@@ -44,8 +50,8 @@ Three guesses were wrong:
 
 ## Changed tests
 
-The changed tests of leader placement, of the followers' write sets and of reserved terms follow their code. Thirteen tests of relay restarts and withdrawals went with the earlier relays.
-Their successors were compared only by name. The test of large results behind relays is no longer an expected failure, although its issue is open: it passes because none of its 36 seeds is among the rare ones that miss.
+The changed tests of leader placement, of the followers' write sets and of reserved terms follow their code. Twelve tests of relay restarts and withdrawals went with the earlier relays.
+Their successors were compared only by name. The test of large results behind relays had become an ordinary one while its issue was open, because none of its 36 seeds was among the rare ones that miss.
 
 ## Not checked
 
