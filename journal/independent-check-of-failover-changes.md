@@ -30,7 +30,8 @@ Within the conditions of the promises, no run lost a commit or gave a wrong answ
 
 **Open: a partial transaction without a gap.** Two of the three replicas of a coordinator and of two shards restarted on other disks, 0.3 s after a transaction's commit timestamp.
 The third replica was elected in each group, and had the decision. No group reported a loss, `recover` had no plan, and the transaction stayed installed on one of its two shards.
-The probable cause is that the third replica lacked one shard's vote, and that no node had evidence of that entry. That was not confirmed. The trace has no resumed term, but no run without these changes excludes them.
+A replay with the logs' positions shows the cause. One shard had committed entry 628 on the two replaced disks alone, and the third replica's log ended at 627. That entry presumably had the vote.
+No node reported evidence of it, and only a forced recovery starts the comparison that finds gaps. The trace has no resumed term, and the election followed the unchanged rules.
 
 **Fixed: a group that a repeated recovery leaves stopped.** A plan had salvaged a blank replica, which ends its blank state in memory until it logs a record. The command was interrupted and repeated before that record. The frozen node's report applied
 the first plan, and so showed a complete replica. The second plan therefore omitted the group and named no creator, the replica was blank again, and the group stayed stopped.
