@@ -114,6 +114,7 @@ the choice.
 - [Store work](store-work.md)
 - [Third independent check](third-independent-check.md)
 - [Page faults, wake-ups and the shard executor](thread-wake-ups.md)
+- [Timers for sparse pairs](timers-for-sparse-pairs.md)
 - [Changing the topology of a running cluster](topology-changes.md)
 - [Four trade-offs, built both ways](trade-offs.md)
 - [Peer transport](transport.md)

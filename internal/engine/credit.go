@@ -11,7 +11,8 @@ import (
 func (e *Executor) newGate() *admission.Gate {
 	env := &e.env
 	return admission.NewGate(admission.Config{NodeCount: env.Topology.CountCallerNodes(), Random: rand.New(env.Random),
-		GetLeader: env.Routes.GetLeader, GetUnsentCount: env.Routes.GetUnsentCount, SendProbe: e.sendCreditProbe})
+		GetLeader: env.Routes.GetLeader, GetUnsentCount: env.Routes.GetUnsentCount, SendProbe: e.sendCreditProbe,
+		IsRelayed: env.Links.IsRelayed})
 }
 
 func (e *Executor) sendCreditProbe(group ident.GroupID, node ident.NodeID, sequence uint32) {

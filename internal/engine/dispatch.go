@@ -172,7 +172,9 @@ func (e *Executor) handleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {
 		return
 	}
 	replica.HandleInquiry(from, inquiry)
-	e.sendRouteInfo(from, inquiry.Coordinator)
+	if replica.GetLeader() == nil || !e.env.Links.IsRelayed(from) {
+		e.sendRouteInfo(from, inquiry.Coordinator)
+	}
 	// Only the leader can log the entry that closes an intent's release time, and the shard may not reach it.
 	if leader := e.newRouteInfo(inquiry.Coordinator).Leader; leader != e.env.Self && e.env.Topology.GetNode(leader) != nil {
 		e.env.Links.Send(leader, &protocol.Inquiry{Pair: inquiry.Pair})

@@ -36,6 +36,7 @@ func (e *Engine) initLinks(config *Config, state generation.State) {
 		HasNoRaftPeer:      !hasRaftPeer(config.Topology, config.Self),
 		GetFrameInterval:   e.getFrameInterval,
 		GetBundleDelay:     e.router.GetBundleDelay,
+		IsDirect:           e.router.IsDirect,
 		CommitInterval:     e.settings.ProposalInterval,
 		BulkBytes:          e.settings.BulkMessageBytes,
 		GetBaseRoundTrip:   e.health.GetBaseRoundTrip,

@@ -31,7 +31,11 @@ type Class struct {
 }
 
 // path has the overhead of one Class.
-type path struct{ interval, period, previousPeriod minimum }
+type path struct {
+	interval, period, previousPeriod minimum
+	// sampleCount is the number of calls that interval covers.
+	sampleCount int
+}
 
 func (p *path) getBaseline() time.Duration { return time.Duration(p.period.merge(p.previousPeriod)) }
 
@@ -60,6 +64,7 @@ func (e *estimator) addSample(class Class, overhead time.Duration) {
 	}
 	p := &e.paths[index]
 	p.interval = p.interval.merge(minimum(max(overhead, 1)))
+	p.sampleCount++
 }
 
 func (e *estimator) forgetPath() {
@@ -70,7 +75,8 @@ func (e *estimator) forgetPath() {
 func (e *estimator) restartInterval(now time.Duration) { e.startedAt, e.acknowledgedCount = now, 0 }
 
 // finishInterval has no effect before estimateInterval has passed. period numbers the current baselinePeriod.
-func (e *estimator) finishInterval(now time.Duration, period int64) {
+// The interval of a path with fewer than minSampleCount samples continues.
+func (e *estimator) finishInterval(now time.Duration, period int64, minSampleCount int) {
 	if now-e.startedAt < estimateInterval {
 		return
 	}
@@ -87,11 +93,12 @@ func (e *estimator) finishInterval(now time.Duration, period int64) {
 		if isRotating {
 			p.period, p.previousPeriod = 0, min(p.period, minimum(p.getBaseline()+maxBaselineRise))
 		}
-		if p.interval != 0 {
-			p.period = p.period.merge(p.interval)
+		p.period = p.period.merge(p.interval)
+		if p.sampleCount >= minSampleCount {
 			delay, weight = max(delay, time.Duration(p.interval)-p.getBaseline()), delayWeight
+			p.interval, p.sampleCount = 0, 0
 		}
-		p.interval, roundTrip = 0, roundTrip.merge(minimum(p.getBaseline()))
+		roundTrip = roundTrip.merge(minimum(p.getBaseline()))
 	}
 	e.delay += time.Duration(weight * float64(min(delay, maxDelay)-e.delay))
 	e.period, e.roundTrip = period, time.Duration(roundTrip)

@@ -37,6 +37,8 @@ type Config struct {
 	GetLeader func(group ident.GroupID) ident.NodeID
 	// GetUnsentCount returns the number of admitted calls that wait for a leader of group. They would reach it all at once.
 	GetUnsentCount func(group ident.GroupID) int
+	// IsRelayed selects the timers for node. It is nil if no node is relayed.
+	IsRelayed func(node ident.NodeID) bool
 	// SendProbe asks the executor of group at node for an answer, which the caller passes to Acknowledge with sequence.
 	SendProbe func(group ident.GroupID, node ident.NodeID, sequence uint32)
 }
@@ -175,7 +177,8 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 			w.link.Remove()
 			continue
 		}
-		w.estimator.finishInterval(g.now, period)
+		w.isRelayed = g.config.IsRelayed != nil && g.config.IsRelayed(w.node)
+		w.estimator.finishInterval(g.now, period, w.getTimers().MinSampleCount)
 		w.isScarceDraining = isDraining && w.scarceOverload.getDuration(g.now) > overloadMemory
 		w.updateLimits(g.now, g.getBurst(), isDraining && w.overload.isLasting(g.now))
 		g.hasFullWindow = g.hasFullWindow || w.isFull()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/pairtimer"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -24,8 +25,6 @@ const (
 	// From there to maxDelay the rest falls to minCredits. A slow log would otherwise fill no window, because
 	// answers that do not wait for it return the credits.
 	maxDelay = 500 * time.Millisecond
-	// maxJitter is the silence beyond a round trip that does not count as delay.
-	maxJitter = 100 * time.Millisecond
 	// The interval between probes grows with the silence.
 	minProbeInterval, maxProbeInterval = 40 * time.Millisecond, 500 * time.Millisecond
 )
@@ -53,10 +52,13 @@ type window struct {
 	overload, scarceOverload overload
 	// isScarceDraining reports that the queue empties by holding back only those waiters.
 	isScarceDraining bool
+	isRelayed        bool
 	// Until scarceUntil the group has a scarce counter. scarceWeight is penaltyWeight for those waiters.
 	scarceUntil  time.Duration
 	scarceWeight Priority
 }
+
+func (w *window) getTimers() *pairtimer.Timers { return pairtimer.GetTimers(w.isRelayed) }
 
 // changeNode forgets the calls and the path to the former leader. It keeps the rate, so that a handover delays no call.
 func (w *window) changeNode(node ident.NodeID) {
@@ -95,7 +97,7 @@ func (w *window) getSilence(now time.Duration) time.Duration {
 }
 
 func (w *window) getDelay(now time.Duration) time.Duration {
-	return max(w.estimator.delay, min(w.getSilence(now)-maxJitter, maxDelay))
+	return max(w.estimator.delay, min(w.getSilence(now)-w.getTimers().MaxJitter, maxDelay))
 }
 
 // getFraction returns the position of value between lowest and highest, from 0 to 1.
@@ -131,6 +133,6 @@ func (w *window) updateLimits(now time.Duration, burst float64, isDraining bool)
 // isProbeDue reports that no reply may come to acknowledge the calls, because they wait, were aborted or are lost.
 func (w *window) isProbeDue(now time.Duration) bool {
 	silence := w.getSilence(now)
-	isOverdue := silence > maxJitter/2 || silence > 0 && w.isFull()
+	isOverdue := silence > w.getTimers().CreditProbeDelay || silence > 0 && w.isFull()
 	return isOverdue && now-w.probedAt >= min(max(silence/2, minProbeInterval), maxProbeInterval)
 }

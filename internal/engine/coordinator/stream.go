@@ -11,9 +11,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// ackTimeout is how long a shard may leave commits unacknowledged before it is prompted.
-const ackTimeout = 400 * time.Millisecond
-
 // stream is the leader's state for one shard. Nothing is resent unasked: a later message shows the
 // shard a gap, and it asks for what it lacks.
 type stream struct {
@@ -80,8 +77,12 @@ func (s *stream) sendOutcomes() {
 func (s *stream) sendDueOutcomes(now time.Duration) {
 	if s.leader.replica.getUndelivered(s.shard).GetLength() == 0 {
 		s.progressAt = now
-	} else if now-s.progressAt > ackTimeout && s.leader.promptThrottle.Fire(&s.promptTicker, now, ackTimeout/2) {
-		s.leader.env.Routes.Probe(s.shard)
+		return
+	}
+	env := s.leader.env
+	ackTimeout := env.GetPairTimers(env.Routes.GetLeader(s.shard)).AckTimeout
+	if now-s.progressAt > ackTimeout && s.leader.promptThrottle.Fire(&s.promptTicker, now, ackTimeout/2) {
+		env.Routes.Probe(s.shard)
 		s.markDirty()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/pairtimer"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
@@ -62,6 +63,11 @@ type Environment struct {
 // SendToLeader sends message to the last known leader of group.
 func (e *Environment) SendToLeader(group ident.GroupID, message protocol.Message) {
 	e.Links.Send(e.Routes.GetLeader(group), message)
+}
+
+// GetPairTimers returns the timers of the periodic messages to peer.
+func (e *Environment) GetPairTimers(peer ident.NodeID) *pairtimer.Timers {
+	return pairtimer.GetTimers(e.Links.IsRelayed(peer))
 }
 
 // HasRole reports whether group exists and has role.

@@ -66,6 +66,8 @@ type Config struct {
 	GetFrameInterval func(peer ident.NodeID) time.Duration
 	// GetBundleDelay returns the time for which a frame to peer would wait for its bundle. It may be nil.
 	GetBundleDelay func(peer ident.NodeID) time.Duration
+	// IsDirect reports that the frames for peer pass no relay. It is nil if that holds for all peers.
+	IsDirect func(peer ident.NodeID) bool
 	// BulkBytes is the size above which a message is bulk. It is at least 8.
 	BulkBytes int
 	// GetBaseRoundTrip returns the round trip to peer without queues, or 0. It may be nil.
@@ -280,10 +282,11 @@ func (s *Set) GetPeerState(peer ident.NodeID) PeerState {
 		return PeerState{Incarnation: s.config.Incarnation, BacklogBytes: s.loopback.getBacklogBytes()}
 	}
 	l := s.getLink(peer)
+	state := PeerState{LastHeard: l.lastHeard, IsRelayed: s.config.IsDirect != nil && !s.config.IsDirect(peer)}
 	if !l.isConnected() {
-		return PeerState{LastHeard: l.lastHeard}
+		return state
 	}
-	state := PeerState{Incarnation: l.incarnation, LastHeard: l.lastHeard, IsCongested: l.isCongested(s.config.Clock.GetElapsed())}
+	state.Incarnation, state.IsCongested = l.incarnation, l.isCongested(s.config.Clock.GetElapsed())
 	state.BacklogBytes, _ = l.getBacklogBytes()
 	return state
 }

@@ -20,6 +20,8 @@ type PeerState struct {
 	BacklogBytes int
 	// IsCongested reports that a further bulk message would probably expire before it arrives.
 	IsCongested bool
+	// IsRelayed reports that the frames for the peer pass a relay.
+	IsRelayed bool
 }
 
 // envelope addresses the bytes of Output.data up to end. With no bytes it asks for a connection.
@@ -157,6 +159,9 @@ func (o *Outbox) GetLastHeard(peer ident.NodeID) time.Duration {
 	}
 	return o.getPeerState(peer).LastHeard
 }
+
+// IsRelayed reports that the frames for peer pass a relay. It is false until the link has connected or failed.
+func (o *Outbox) IsRelayed(peer ident.NodeID) bool { return o.getPeerState(peer).IsRelayed }
 
 // IsIsolated reports that no peer has been heard for timeout, although the node has Raft peers.
 func (o *Outbox) IsIsolated(timeout time.Duration) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/engine/pairtimer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -69,6 +70,8 @@ type route struct {
 	unreachableAt                  time.Duration
 	probeTicker, predecessorTicker timer.Ticker
 	active                         container.Link[*route]
+	// backoffs has the relayed replicas that were probed.
+	backoffs map[ident.NodeID]*pairtimer.Backoff
 }
 
 // Table has a route for every group.
@@ -211,9 +214,21 @@ func (t *Table) Probe(group ident.GroupID) {
 	isDue := t.probeThrottle.Fire(&r.probeTicker, now, interval)
 	if isDue {
 		for _, replica := range r.group.Replicas {
-			t.links.Send(replica, &protocol.RouteQuery{Group: group})
+			if !t.links.IsRelayed(replica) || r.getBackoff(replica).TryProbe(now, t.links.GetLastHeard(replica)) {
+				t.links.Send(replica, &protocol.RouteQuery{Group: group})
+			}
 		}
 	}
+}
+
+func (r *route) getBackoff(replica ident.NodeID) *pairtimer.Backoff {
+	if r.backoffs == nil {
+		r.backoffs = map[ident.NodeID]*pairtimer.Backoff{}
+	}
+	if r.backoffs[replica] == nil {
+		r.backoffs[replica] = &pairtimer.Backoff{}
+	}
+	return r.backoffs[replica]
 }
 
 // HandleConnect transmits the messages that waited for the link to peer.

@@ -212,7 +212,7 @@ func TestPartialCommitIsAcknowledged(t *testing.T) {
 		if stepCount == largeCount {
 			t.Fatal("the commit was never acknowledged")
 		}
-		f.node.AdvanceClock(ackInterval)
+		f.node.AdvanceClock(f.node.GetPairTimers(f.node.Self).AckInterval)
 		f.runSteps(1)
 	}
 	f.requireIncrements(1)

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// ackInterval separates the acknowledgements to one coordinator.
-	ackInterval = 100 * time.Millisecond
 	// inquiryInterval separates the inquiries to one coordinator.
 	inquiryInterval = 50 * time.Millisecond
 	// inquiryTimeout is how long the coordinator's leader may be silent before its other replicas are asked.
@@ -309,7 +307,8 @@ func (o *origin) sendDueMessages() {
 	l := o.leader
 	env, elapsed := l.env, l.env.Clock.GetElapsed()
 	// The stream omits acknowledged commits. An earlier leader lacks them, so its lease must have ended.
-	if o.ackTarget != 0 && !l.mayPredecessorServe() && o.hasAckProgress() && o.ackTicker.Fire(elapsed, ackInterval) {
+	if o.ackTarget != 0 && !l.mayPredecessorServe() && o.hasAckProgress() &&
+		o.ackTicker.Fire(elapsed, env.GetPairTimers(o.ackTarget).AckInterval) {
 		o.acked = l.replica.closed[o.coordinator]
 		env.Links.Send(o.ackTarget, &protocol.OutcomeAck{Pair: o.getPair(), Closed: l.replica.closed[o.coordinator]})
 		if l.batcher.IsApplied(o.ackBatch) && o.commits.GetLength() == 0 {

@@ -77,6 +77,8 @@ type Node struct {
 	Losses []ident.NodeID
 	// QueuedBytes is what the transport reports as unwritten for each peer.
 	QueuedBytes int
+	// IsRelayed applies to the links that connect afterwards.
+	IsRelayed bool
 	// Err is the argument of Fail.
 	Err error
 }
@@ -97,6 +99,7 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 	n.LinkSet = link.NewSet(link.Config{BulkBytes: protocol.NewSettings().BulkMessageBytes, Self: self, Incarnation: incarnation, Instance: instance.Legacy,
 		NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
 		Counters: &n.Counters, Listener: n, GetQueuedBytes: func(ident.NodeID) int { return n.QueuedBytes },
+		IsDirect: func(ident.NodeID) bool { return !n.IsRelayed },
 		Transmit: func(peer ident.NodeID, frame []byte) {
 			n.Frames = append(n.Frames, Frame{From: self, To: peer, Data: bytes.Clone(frame)})
 		}})
