@@ -1,5 +1,6 @@
 // Package model checks the revocation of cancelled calls (rule N12), ordered incarnations during a replica move, the
-// stop between generations, and the upgrade of an unfinished recovery, on every interleaving of a small model of each.
+// stop between generations, the upgrade of an unfinished recovery, and the handover of a slow leader (rule N7.1), on
+// every interleaving of a small model of each.
 //
 // The model shares no code with the engine. Packages hazards and format force its counterexamples on the real code.
 package model
