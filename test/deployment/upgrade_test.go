@@ -201,7 +201,15 @@ func TestLeadershipReturnsHomeOnlyAfterTheOpenHolds(t *testing.T) {
 		return fmt.Sprint(handle.Transaction.Coordinator)
 	}
 	client, ctx := freight.NewClient(d.dialNode(3, "application")), newWaitContext(t)
-	homeCoordinator := getCoordinator(d.openHold(3, "application", "before"))
+	// An open hold reserves the term, and the interim leader would then pass the next hold to another coordinator.
+	findCoordinator := func(bookingID string) string {
+		holdID := d.openHold(3, "application", bookingID)
+		_, err := client.AbortHold(ctx, holdID)
+		checkNoError(t, err)
+		time.Sleep(time.Second) // The leader cancels the reservation with a later entry.
+		return getCoordinator(holdID)
+	}
+	homeCoordinator := findCoordinator("before")
 	// Only a request that arrives during the election waits for the temporary leader. A later one goes to a
 	// coordinator that leads at its home, and such a hold would test nothing.
 	const maxKillCount = 10
@@ -222,7 +230,7 @@ func TestLeadershipReturnsHomeOnlyAfterTheOpenHolds(t *testing.T) {
 		d.startNode(0, "1")
 		d.waitUntilSettled()
 		// This request makes node 3 look for the leader at its home again.
-		d.openHold(3, "application", fmt.Sprint("probe-", killCount))
+		findCoordinator(fmt.Sprint("probe-", killCount))
 	}
 	d.startNode(0, "1")
 	d.waitForStatus(0, "/readyz", http.StatusOK)
