@@ -33,6 +33,27 @@ The third replica was elected in each group, and had the decision. No group repo
 A replay with the logs' positions shows the cause. One shard had committed entry 628 on the two replaced disks alone, and the third replica's log ended at 627. That entry presumably had the vote.
 No node reported evidence of it, and only a forced recovery starts the comparison that finds gaps. The trace has no resumed term, and the election followed the unchanged rules.
 
+`TestUndetectedLossReportsNoGap` confirms that mechanism, as the expected failure `undetected-loss-of-two-disks`. A shard's leader and a coordinator's leader follow each other's groups.
+A vote's mark reaches the coordinator's leading *node*, but not its *log*. So the decision has a third copy, while the vote and all evidence of it are on the two disks that roll back.
+
+| variation of the test | result |
+| --- | --- |
+| None: the shard's leader reaches only the coordinator's leader | x=0 and y=1. No loss, no gap and no plan. |
+| The shard's leader is cut off only from its third replica | The shard reports the loss. |
+| Empty disks instead of old ones, then a forced recovery | The shard reports a gap that contains the commit. |
+
+No fix was built, because a change of the protocol needs a model and a check of its own. The options were judged by argument alone:
+
+| fix | verdict |
+| --- | --- |
+| Report a gap whenever a commit finds no intent | Every failover [repeats commits](reported-gaps.md). It also misses a commit that the shard had acknowledged, as in this test. |
+| Compare the logs whenever a leader has no continuous voter | It needs no new field, but every full restart would report its open intents as gaps. |
+| Wait until a node outside the group has stored the mark | It adds a sync to each commit. |
+| **Log the marks on which an entry depends** | Preferred. A coordinator's entry has the latest marks of the shards whose votes it uses, and a shard's entry has the mark of the coordinator whose commits it installs. Each replica takes them as evidence. Whichever half survives then proves the loss of the other, and the existing refusal, recovery and gaps follow. |
+
+The preferred fix costs one mark for each such group in an entry, and a new log format. Its model must cover marks that are replayed after a later leadership or a recovery.
+A transaction that is lost in all its groups would still go undetected.
+
 **Fixed: a group that a repeated recovery leaves stopped.** A plan had salvaged a blank replica, which ends its blank state in memory until it logs a record. The command was interrupted and repeated before that record. The frozen node's report applied
 the first plan, and so showed a complete replica. The second plan therefore omitted the group and named no creator, the replica was blank again, and the group stayed stopped.
 
