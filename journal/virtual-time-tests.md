@@ -45,3 +45,5 @@ The aim was 12 minutes. `go test ./...` has not been timed again.
 
 `test/cluster`, `test/deployment`, `test/limits`, `internal/bench`
 and `freight`'s parallel cases on a shared cluster still run in real time.
+
+With the race run in virtual time split over three processes, a later run beside other work took 21 minutes, of which one hung test took five.
