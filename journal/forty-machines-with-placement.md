@@ -34,7 +34,7 @@ Two single runs of the new code, for 40 s beside `uneven --no-exhausted-records`
 fall from 287 to 241 ms to carry over. Three causes show in the reports and logs:
 
 1. **Sold-out records make much of the tail.** Without them, even beside 100,000 holds, the p99 was 347 ms. That is one run, of another
-   scenario. The busiest site's node was last for 28 to 67% of the late bookings, although its host withheld at most 0.5 cores. In the
+   scenario. The busiest site's node was last for 28 to 67% of the late bookings, although its host withheld only 0.2 to 0.54 cores. In the
    second run its shard executor was saturated 18% of the time. No move cures that, because it is the shard's own work.
 2. **A late node can keep its shard.** In the second run, the node of site 27 lost 3.7 cores and called itself late after 4 s. It gave up
    its shard only 56 s later, when the fast detector fired. The node of site 26 lost 3.1 cores, and the other neighbour is the busiest
