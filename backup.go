@@ -30,7 +30,7 @@ func (f ProgressFunc) reportProgress(phase backup.Phase, recordCount, totalCount
 }
 
 func (c *Client) getBackupCluster(onProgress ProgressFunc) backup.Cluster {
-	return backup.Cluster{Layout: c.getLayout(), Run: c.runOperatorProcedure, GetInstance: c.getInstance, OnProgress: onProgress.reportProgress}
+	return backup.Cluster{GetLayout: c.getLayout, Run: c.runOperatorProcedure, GetInstance: c.getInstance, OnProgress: onProgress.reportProgress}
 }
 
 // WriteBackup writes every record of the cluster, idempotency keys included, from one Snapshot. It needs

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -31,13 +31,13 @@ const (
 // A Batch belongs to one goroutine at a time.
 type Batch struct {
 	tx    *Tx
-	calls []hosting.Call
+	calls []nodeapi.Call
 	steps []batchStep
 	// results is indexed by step.
-	results []hosting.Result
+	results []nodeapi.Result
 	inserts []queuedInsert
 	// failures is nil if no step has failed. Otherwise it has a child for each error that has not been read.
-	failures []hosting.Child
+	failures []nodeapi.Child
 	// buffer has the arguments of the latest steps.
 	buffer []byte
 	// err is the error of the first invalid step.
@@ -61,7 +61,7 @@ func (tx *Tx) NewBatch() *Batch { return &Batch{tx: tx} }
 // nil while b is in a pool.
 func (b *Batch) Reset(tx *Tx) {
 	// A step that failed may not have stopped, and may still read its arguments.
-	if slices.ContainsFunc(b.results, func(result hosting.Result) bool { return result.Err != nil }) {
+	if slices.ContainsFunc(b.results, func(result nodeapi.Result) bool { return result.Err != nil }) {
 		b.buffer = nil
 	}
 	clear(b.calls)
@@ -96,7 +96,7 @@ func (b *Batch) queueOperation(key Key, operation *protocol.Operation, options [
 	} else {
 		w := wire.Writer{Data: b.allocateArguments()}
 		protocol.PutOperation(&w, operation)
-		b.queueCall(hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
+		b.queueCall(nodeapi.Call{Shard: shard, IsOperation: true, Arguments: w.Data}, err)
 	}
 	b.steps[len(b.steps)-1].isRequired = operation.IsRequired
 }
@@ -114,7 +114,7 @@ func (b *Batch) allocateArguments() []byte {
 }
 
 // queueCall adds a call whose arguments were appended to the result of allocateArguments.
-func (b *Batch) queueCall(call hosting.Call, err error) {
+func (b *Batch) queueCall(call nodeapi.Call, err error) {
 	if err == nil && b.continuesSequence {
 		err = b.newSequenceError("is not an operation that follows another")
 	}
@@ -134,7 +134,7 @@ func (b *Batch) Run(ctx context.Context) {
 	if len(b.calls) > MaxRunningChildren {
 		b.err = txerror.New(CodeInvalidArgument, "count %d of parallel calls is above the limit %d", len(b.calls), MaxRunningChildren)
 	}
-	if executor, isInProcedure := b.tx.executor.(hosting.ProcedureExecutor); b.needsLocks && isInProcedure && executor.GetSnapshotActivity() != nil {
+	if executor, isInProcedure := b.tx.executor.(nodeapi.ProcedureExecutor); b.needsLocks && isInProcedure && executor.GetSnapshotActivity() != nil {
 		b.err = txerror.New(CodeInvalidArgument, "a snapshot transaction cannot write or lock a record, as a step of the batch would")
 	}
 	b.results = slices.Grow(b.results, len(b.steps))[:len(b.steps)]
@@ -169,7 +169,7 @@ func (b *Batch) recordRequiredError(ctx context.Context) error {
 
 func (b *Batch) addFailure(ctx context.Context, index int, err error) {
 	if b.failures == nil {
-		b.failures = make([]hosting.Child, len(b.results))
+		b.failures = make([]nodeapi.Child, len(b.results))
 	}
 	if b.err != nil && index > 0 {
 		// Any step's result tells the caller that none has run.

@@ -8,7 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/rpc"
@@ -17,7 +17,7 @@ import (
 // Client runs transactions on a cluster. It is safe for concurrent use and pipelines all requests on
 // one connection, so a process needs only one. Dial and node.Node.GetClient return a Client.
 type Client struct {
-	dispatcher hosting.Dispatcher
+	dispatcher nodeapi.Dispatcher
 	// getLayout returns the newest topology that the Client knows.
 	getLayout func() *topology.Topology
 	// getInstance returns the instance that has answered the Client's requests, or nil if its nodes do not report it.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
 	"github.com/galloway-freight/fencetx/internal/lossless"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 )
 
 // codec encodes the input or output of a procedure. Equal values must give equal bytes, because an
@@ -20,7 +20,7 @@ type codec[T any] struct {
 	// decode neither modifies nor retains data, which the engine owns.
 	decode func(data []byte, value *T) error
 	// canonicalize is nil if a value has only one encoding.
-	canonicalize hosting.Canonicalizer
+	canonicalize nodeapi.Canonicalizer
 }
 
 type binaryValue interface {
@@ -123,7 +123,7 @@ func (c codec[T]) addEmbeddingCheck() codec[T] {
 	return c
 }
 
-// reencodeValue implements hosting.Canonicalizer for an encoding whose fields may come in any order.
+// reencodeValue implements nodeapi.Canonicalizer for an encoding whose fields may come in any order.
 func (c codec[T]) reencodeValue(data []byte, _ bool) ([]byte, *lossless.EarlierForms) {
 	var value T
 	if c.decode(data, &value) != nil {

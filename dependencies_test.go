@@ -17,14 +17,15 @@ func listDependencies(t *testing.T, packages ...string) string {
 
 func TestClientDoesNotLinkNode(t *testing.T) {
 	clientDependencies := listDependencies(t, ".", "./freight", "./connecterror")
-	nodeDependencies := listDependencies(t, "./node")
+	nodeDependencies := listDependencies(t, "./node", "./cli")
 	for _, path := range []string{"cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus", "go.opentelemetry.io",
-		"google.golang.org/grpc", "fencetx/internal/engine", "fencetx/internal/server", "fencetx/internal/storage"} {
+		"google.golang.org/grpc", "github.com/minio/minio-go", "filippo.io/age", "fencetx/internal/engine",
+		"fencetx/internal/network", "fencetx/internal/server", "fencetx/internal/storage"} {
 		if strings.Contains(clientDependencies, path) {
 			t.Errorf("a client links %s", path)
 		}
 		if !strings.Contains(nodeDependencies, path) {
-			t.Errorf("path %s matches no dependency of a node", path)
+			t.Errorf("path %s matches no dependency of a node or its commands", path)
 		}
 	}
 }

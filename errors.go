@@ -74,8 +74,12 @@ var (
 	ErrClusterReplaced error = &Error{Code: CodeUnauthenticated, Reason: protocol.ReasonClusterReplaced, Message: "cluster replaced"}
 	// ErrSkipped reports a record that an operation with SkipLocked has skipped.
 	ErrSkipped error = &Error{Code: CodeConflict, Reason: protocol.ReasonSkipped, Message: "record is held by an open transaction"}
-	// ErrWithdrawn reports a Required operation that stopped waiting because another one failed. It says nothing about its record.
+	// ErrWithdrawn reports an operation that stopped waiting, or did not start, because a Required one failed.
+	// It says nothing about its record.
 	ErrWithdrawn error = &Error{Code: CodeConflict, Reason: protocol.ReasonWithdrawn, Message: "another required operation failed"}
+	// ErrOversubscribed reports a Required decrease that stopped waiting for a counter with far more requests than stock.
+	// It says nothing about the counter's value. A Client does not retry it.
+	ErrOversubscribed error = &Error{Code: CodeConflict, Reason: protocol.ReasonOversubscribed, Message: "counter is oversubscribed"}
 	// ErrAlreadyCommitted reports an Abort, or another operation, on a Session that has committed.
 	ErrAlreadyCommitted error = &Error{Code: CodeInvalidArgument, Reason: "already_committed", Message: "transaction has already committed"}
 )

@@ -3,7 +3,7 @@ package fencetx
 import (
 	"context"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -15,11 +15,14 @@ import (
 //
 // The calls are siblings, so one that needs a lock of another waits for it. Access shared records before or after
 // CallFirst, or with Add.
+//
+// It takes two levels of nesting, and all inputs count as one toward MaxPayloadBytes. The options apply to each
+// alternative.
 func (p *Procedure[In, Out]) CallFirst(ctx context.Context, tx *Tx, calls []Call[In], options ...CallOption) (index int, output Out, err error) {
 	arguments, err := p.encodeAlternatives(tx, calls, applyOptions(options))
 	target := &selectionTarget[Out]{outputTarget: outputTarget[Out]{procedure: p}}
 	if err == nil {
-		_, err = tx.executor.RunCall(ctx, hosting.Call{HasAlternatives: true, Arguments: arguments, Decoder: target})
+		_, err = tx.executor.RunCall(ctx, nodeapi.Call{HasAlternatives: true, Arguments: arguments, Decoder: target})
 	}
 	if err != nil {
 		return -1, output, err
@@ -49,7 +52,7 @@ type selectionTarget[Out any] struct {
 	index int
 }
 
-// DecodeOutput implements hosting.Decoder.
+// DecodeOutput implements nodeapi.Decoder.
 func (t *selectionTarget[Out]) DecodeOutput(result []byte) error {
 	index, output := protocol.DecodeSelection(result)
 	t.index = int(index)

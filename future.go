@@ -3,7 +3,7 @@ package fencetx
 import (
 	"context"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 )
 
 // Future is a subtransaction that runs in parallel with its parent.
@@ -13,7 +13,7 @@ import (
 // Futures, and fails if one has failed on which it called neither Wait nor Cancel. The end of a context makes a
 // Future fail, and is no substitute for either call. A parent that fails cancels its Futures.
 type Future[Out any] struct {
-	child hosting.Child
+	child nodeapi.Child
 	// procedure is nil for a child without an output.
 	procedure outputDecoder[Out]
 }
@@ -28,7 +28,7 @@ type outputTarget[Out any] struct {
 	output    Out
 }
 
-// DecodeOutput implements hosting.Decoder.
+// DecodeOutput implements nodeapi.Decoder.
 func (t *outputTarget[Out]) DecodeOutput(result []byte) error {
 	return t.procedure.decodeOutput(result, &t.output)
 }
@@ -45,7 +45,7 @@ func (t *outputTarget[Out]) getResult(err error) (output Out, _ error) {
 // the subtransaction fails.
 func (f *Future[Out]) Wait(ctx context.Context) (Out, error) {
 	target := &outputTarget[Out]{procedure: f.procedure}
-	var decoder hosting.Decoder
+	var decoder nodeapi.Decoder
 	if f.procedure != nil {
 		decoder = target
 	}
@@ -55,4 +55,6 @@ func (f *Future[Out]) Wait(ctx context.Context) (Out, error) {
 
 // Cancel undoes the subtransaction, also if it has finished, unless it has been accepted. In that case Wait
 // reports its success, and a parent that does not call Wait fails.
+//
+// Give a call that you may cancel WithTimeout, or the loss of its node before Cancel aborts the transaction.
 func (f *Future[Out]) Cancel() { f.child.Cancel() }

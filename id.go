@@ -5,7 +5,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -36,7 +36,7 @@ func (tx *Tx) FindExpiredIDs(ctx context.Context, keys ...Key) (isExpired []bool
 }
 
 func (tx *Tx) findExpiredKeys(ctx context.Context, keys []protocol.Key) (isExpired []bool, _ error) {
-	var calls []hosting.Call
+	var calls []nodeapi.Call
 	callIndexes := map[int]int{}
 	for _, key := range keys {
 		id, hasEpoch := idfloor.ParseKey(key)
@@ -45,7 +45,7 @@ func (tx *Tx) findExpiredKeys(ctx context.Context, keys []protocol.Key) (isExpir
 			var w wire.Writer
 			protocol.PutOperation(&w, &protocol.Operation{Kind: protocol.OperationGet, Key: floorKey})
 			callIndexes[id.Partition] = len(calls)
-			calls = append(calls, hosting.Call{Shard: tx.layout.LocateKey("", floorKey.Name), IsOperation: true, Arguments: w.Data})
+			calls = append(calls, nodeapi.Call{Shard: tx.layout.LocateKey("", floorKey.Name), IsOperation: true, Arguments: w.Data})
 		}
 	}
 	isExpired = make([]bool, len(keys))
@@ -65,8 +65,8 @@ func (tx *Tx) findExpiredKeys(ctx context.Context, keys []protocol.Key) (isExpir
 }
 
 // runCalls runs calls in parallel, and returns their outputs or the first error.
-func (tx *Tx) runCalls(ctx context.Context, calls []hosting.Call) ([][]byte, error) {
-	results, outputs := make([]hosting.Result, len(calls)), make([][]byte, len(calls))
+func (tx *Tx) runCalls(ctx context.Context, calls []nodeapi.Call) ([][]byte, error) {
+	results, outputs := make([]nodeapi.Result, len(calls)), make([][]byte, len(calls))
 	tx.executor.RunCalls(ctx, calls, results)
 	for index, result := range results {
 		if result.Err != nil {

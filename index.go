@@ -39,20 +39,36 @@ func (x *Index) Register(registry *Registry, prefix string, extract func(name, v
 	registry.policy.Indexes = append(registry.policy.Indexes, protocol.IndexDefinition{Name: x.name, Prefix: prefix, Extract: extract})
 }
 
-// Lookup selects a page of the records that have one term. Their order is that of a hash of their names: it has no
-// meaning, and never changes.
+// Order is that of the records of a Lookup.
+type Order uint8
+
+// The orders.
+const (
+	// OrderAny is that of a hash of the names: it has no meaning, and never changes. A page costs only its own records.
+	OrderAny = Order(protocol.OrderAny)
+	// These are the byte order of the names, and its reverse. For each page, every shard sorts its names with the term.
+	// Records with an affinity count as above all others.
+	OrderAscending  = Order(protocol.OrderAscending)
+	OrderDescending = Order(protocol.OrderDescending)
+)
+
+// Lookup selects a page of the records that have one term.
 type Lookup struct {
 	// Site owns the records. An empty Site selects the global records.
 	Site string
 	// Term has at most MaxKeyBytes.
-	Term string
+	Term  string
+	Order Order
+	// After, unless empty, selects the records that follow this name. It needs an Order other than OrderAny.
+	After string
 	// Limit bounds the records of the page. Cursor is that of the previous page of the same lookup.
 	Limit  int
 	Cursor string
 }
 
 func (x *Index) newRequest(lookup Lookup) *query.Request {
-	return &query.Request{Site: lookup.Site, Index: x.name, Term: lookup.Term, Limit: lookup.Limit, Cursor: lookup.Cursor}
+	return &query.Request{Site: lookup.Site, Index: x.name, Term: lookup.Term, Limit: lookup.Limit, Cursor: lookup.Cursor,
+		Order: protocol.Order(lookup.Order), Start: lookup.After}
 }
 
 // Read returns a page of the records that have the term at the timestamp of tx, which must belong to a snapshot transaction.

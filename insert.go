@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -109,5 +109,5 @@ func (tx *Tx) applyRecordedError(err error) error {
 		}
 		replacement = &protocol.Replacement{Shard: shard, Key: key, Value: recorded.value}
 	}
-	return tx.executor.(hosting.ProcedureExecutor).RecordError(replacement, txerror.Convert(err))
+	return tx.executor.(nodeapi.ProcedureExecutor).RecordError(replacement, txerror.Convert(err))
 }

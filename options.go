@@ -40,6 +40,11 @@ func SkipLocked() LockOption {
 //
 // In return an exhausted counter answers any number of requests while others refund it. An ErrOutOfBounds stays
 // true until the transaction ends, as it does without this option.
+//
+// An operation that is interrupted because its activity has ended, other than by a timeout, does not count as failed.
+// In an interactive transaction, a refusal for overload aborts the transaction. After an error that no shard has
+// decided, a Session whose top-level handle is shared, or that was resumed, aborts the whole transaction at once. Its
+// error is ErrOutcomeUnknown unless the coordinator confirms that abort, because another holder may then commit.
 func Required() LockOption {
 	return func(s lockSettings) lockSettings { s.isRequired = true; return s }
 }
@@ -50,6 +55,7 @@ type CallOption func(callSettings) callSettings
 type callSettings struct {
 	timeout       time.Duration
 	isLongRunning bool
+	omitsCaller   bool
 }
 
 // WithTimeout limits a call. If the called node is lost, only this call fails, after at most

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -40,6 +40,22 @@ type Procedure[In, Out any] struct {
 //
 // A value arrives unchanged, or the call fails and names the field. The receiver ignores a field that it lacks
 // only if that field is zero.
+//
+// The sender refuses:
+//
+//   - text that is not UTF-8, a pointer to a nil value, a time whose zone offset has seconds, and a big.Float that
+//     needs more than 64 bits;
+//   - in an any, an integer above 2^53, a []byte, and a type with its own encoding, such as time.Time;
+//   - a field that is not zero and that its encoding would omit: an unexported one, one beside an embedded time.Time,
+//     one that omitzero drops by its method IsZero, or an embedded pointer whose fields are all omitted.
+//
+// The receiver refuses:
+//
+//   - a repeated field, and an unknown field that is not zero. Zero is null, false, 0, "", [], the zero time, an object
+//     of those, or an unset protobuf field. Tag an added field omitzero if its zero value has another encoding;
+//   - null for a number, a boolean or an element that cannot be nil. A string or struct field that is null is zero;
+//   - an array of another length, two spellings of one map key, an integer that a float would round, and a field that
+//     the UnmarshalJSON of an embedded type drops.
 func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 	if err := keyspace.CheckName("procedure name", name); err != nil {
 		panic("fencetx: " + err.Error())
@@ -142,7 +158,7 @@ type Result[Out any] struct {
 // Each succeeds or fails by itself, but if one has an invalid target or input, none runs and every
 // result has that error. A Batch does the same for several procedures and for single records.
 func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[In], options ...CallOption) []Result[Out] {
-	batch := Batch{tx: tx, calls: make([]hosting.Call, 0, len(calls)), steps: make([]batchStep, 0, len(calls))}
+	batch := Batch{tx: tx, calls: make([]nodeapi.Call, 0, len(calls)), steps: make([]batchStep, 0, len(calls))}
 	for index := range calls {
 		p.Queue(&batch, calls[index].At, &calls[index].Input, options...)
 	}
@@ -155,20 +171,21 @@ func (p *Procedure[In, Out]) CallAll(ctx context.Context, tx *Tx, calls []Call[I
 }
 
 // encodeCall returns a call whose arguments it has appended to the empty buffer.
-func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings callSettings, buffer []byte) (hosting.Call, error) {
+func (p *Procedure[In, Out]) encodeCall(tx *Tx, at Key, input *In, settings callSettings, buffer []byte) (nodeapi.Call, error) {
 	if settings.timeout < 0 {
-		return hosting.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
+		return nodeapi.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s is negative", settings.timeout)
 	}
 	shard, err := keyspace.LocateCall(tx.layout, at.Site, at.Affinity, at.Name)
 	if err != nil {
-		return hosting.Call{}, tx.confirmKeyError(at.Site, err)
+		return nodeapi.Call{}, tx.confirmKeyError(at.Site, err)
 	}
 	if shard == 0 && settings.timeout > 0 {
-		return hosting.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)
+		return nodeapi.Call{}, txerror.New(CodeInvalidArgument, "WithTimeout: timeout %s does not apply to a call at the zero Key; use a context", settings.timeout)
 	}
 	buffer, err = p.input.encode(buffer, input)
 	length := len(buffer)
-	call := hosting.Call{Shard: shard, Procedure: p.name, Arguments: buffer[:length:length], Timeout: settings.timeout, IsLongRunning: settings.isLongRunning}
+	call := nodeapi.Call{Shard: shard, Procedure: p.name, Arguments: buffer[:length:length], Timeout: settings.timeout, IsLongRunning: settings.isLongRunning,
+		OmitsCaller: settings.omitsCaller}
 	return call, p.checkPayload("input", length, err)
 }
 

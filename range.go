@@ -6,7 +6,7 @@ import (
 	"iter"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -60,7 +60,7 @@ func (c *Client) ReadRange(ctx context.Context, keyRange Range, options ...RunOp
 }
 
 func (tx *Tx) readPage(ctx context.Context, request *query.Request) (Page, error) {
-	result, err := tx.executor.RunCall(ctx, hosting.Call{Procedure: query.ProcedureName, Arguments: request.Encode()})
+	result, err := tx.executor.RunCall(ctx, nodeapi.Call{Procedure: query.ProcedureName, Arguments: request.Encode()})
 	if err != nil {
 		return Page{}, err
 	}

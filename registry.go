@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/builtin/retention"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 )
 
-// Application is the code that a node hosts. Both fields may be nil.
+// Application is the code that a node hosts. Every field is optional.
 type Application struct {
+	// Version names the build of this code, which `status` and the dashboard show for each node. cli.Options.Version sets it too.
+	Version  string
 	Registry *Registry
 	// Mount adds the application's own HTTP or Connect handlers to the node's client port. client runs
 	// transactions at this node without a network round trip. Mount runs once, before the port opens.
@@ -26,9 +29,9 @@ type Application struct {
 // The restrictions apply to Clients from Dial and to the transaction service. Procedures and the node's
 // own Client reach everything.
 type Registry struct {
-	handlers       map[string]hosting.Procedure[Tx]
-	policy         hosting.Policy
-	retentionRules retentionRules
+	handlers       map[string]nodeapi.Procedure[Tx]
+	policy         nodeapi.Policy
+	retentionRules retention.Rules
 }
 
 // NewRegistry returns an empty Registry.
@@ -47,12 +50,19 @@ func (r *Registry) ReserveRecords(prefixes ...string) {
 	r.policy.ReservedPrefixes = append(r.policy.ReservedPrefixes, prefixes...)
 }
 
-func (r *Registry) addHandler(name string, canonicalize hosting.Canonicalizer, handle hosting.Handler[Tx]) {
+// ReplicateCounters lets each node keep a copy of the counters whose names start with one of prefixes, except those
+// with an affinity. The root of a snapshot that accepts a staleness of 500 ms or more then reads them without a round
+// trip, from the same state as all its other reads. A node keeps the copy of a shard only while such snapshots read it.
+func (r *Registry) ReplicateCounters(prefixes ...string) {
+	r.policy.ReplicatedPrefixes = append(r.policy.ReplicatedPrefixes, prefixes...)
+}
+
+func (r *Registry) addHandler(name string, canonicalize nodeapi.Canonicalizer, handle nodeapi.Handler[Tx]) {
 	if _, exists := r.handlers[name]; exists {
 		panic(fmt.Sprintf("fencetx: procedure %q is already registered", name))
 	}
 	if r.handlers == nil {
-		r.handlers, r.policy.IsPublic = map[string]hosting.Procedure[Tx]{}, map[string]bool{}
+		r.handlers, r.policy.IsPublic = map[string]nodeapi.Procedure[Tx]{}, map[string]bool{}
 	}
-	r.handlers[name], r.policy.IsPublic[name] = hosting.Procedure[Tx]{Handle: handle, Canonicalize: canonicalize}, false
+	r.handlers[name], r.policy.IsPublic[name] = nodeapi.Procedure[Tx]{Handle: handle, Canonicalize: canonicalize}, false
 }

@@ -4,20 +4,13 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"strings"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/archivefile"
-	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
-	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
-	"github.com/galloway-freight/fencetx/internal/rpc"
-	"github.com/galloway-freight/fencetx/txerror"
+	"github.com/galloway-freight/fencetx/internal/builtin/retention"
 )
 
 // IdempotencyKeyRule is the name of the built-in RetentionRule of idempotency keys.
-const IdempotencyKeyRule = "idempotency-keys"
+const IdempotencyKeyRule = retention.IdempotencyKeyRule
 
 // RetentionRule says which records with one prefix are finished, and how they are freed. It removes nothing until an
 // operator runs or configures it.
@@ -64,14 +57,6 @@ type Candidate struct {
 	Tombstone []byte
 }
 
-// encodeToken identifies the record and its document.
-func (c *Candidate) encodeToken() []byte {
-	var w wire.Writer
-	w.PutString(c.Site)
-	w.PutString(c.ID)
-	return append(w.Data, archivefile.ComputeTokenDigest([]byte(c.Document))...)
-}
-
 // ruleNamePattern fits a file name and a key of the configuration.
 var ruleNamePattern = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
 
@@ -81,73 +66,7 @@ func (r *Registry) RegisterRetention(rule RetentionRule) {
 		panic(fmt.Sprintf("fencetx: retention rule %q is already registered, or does not match %s", rule.Name, ruleNamePattern))
 	}
 	if r.retentionRules == nil {
-		r.retentionRules = retentionRules{}
+		r.retentionRules = retention.Rules{}
 	}
-	r.retentionRules[rule.Name] = &rule
-}
-
-var idempotencyKeyRule = RetentionRule{
-	Name: IdempotencyKeyRule, IsTombstone: idempotency.IsTombstone,
-	Select: func(_ context.Context, _ *Tx, criteria Criteria, candidates []Candidate) error {
-		for index := range candidates {
-			candidate := &candidates[index]
-			_, hasEpoch := idfloor.ParseEpoch(candidate.ID)
-			record, err := idempotency.DecodeRecord(candidate.ID, candidate.Value)
-			candidate.IsFinished = hasEpoch || err == nil && record.CreatedAt.Before(criteria.Before)
-			candidate.Tombstone = []byte(idempotency.Tombstone)
-		}
-		return nil
-	},
-}
-
-// getKey returns the key, within its shard, of the record of id.
-func (r *RetentionRule) getKey(id string) protocol.Key {
-	switch {
-	case r.Name == IdempotencyKeyRule:
-		return protocol.Key{Space: protocol.SpaceSystem, Name: id}
-	case r.AtSites:
-		return protocol.Key{Space: protocol.SpaceSite, Name: r.Prefix + id}
-	default:
-		return protocol.Key{Space: protocol.SpaceGlobal, Name: r.Prefix + id}
-	}
-}
-
-// isFreed reports whether value is all that the rule leaves of the record of id.
-func (r *RetentionRule) isFreed(id string, value protocol.Value) bool {
-	_, hasEpoch := idfloor.ParseEpoch(id)
-	return value.Kind == protocol.ValueAbsent || !r.AtSites && !hasEpoch && (r.IsTombstone == nil || r.IsTombstone(value.Bytes))
-}
-
-// isCandidate reports whether the rule could free the record of id.
-func (r *RetentionRule) isCandidate(criteria *rpc.RetentionCriteria, id string, value protocol.Value) bool {
-	epoch, hasEpoch := idfloor.ParseEpoch(id)
-	isRecent := !r.AtSites && hasEpoch && epoch >= getFloor(criteria)
-	return value.Kind == protocol.ValueBytes && !isRecent && !r.isFreed(id, value)
-}
-
-func getFloor(criteria *rpc.RetentionCriteria) idfloor.Epoch {
-	return idfloor.Epoch(max(criteria.GetBefore().AsTime().UnixMilli(), 0))
-}
-
-// selectFinished returns the finished candidates, in order and in the same memory.
-func (r *RetentionRule) selectFinished(ctx context.Context, tx *Tx, criteria *rpc.RetentionCriteria, candidates []Candidate) ([]Candidate, error) {
-	if r.Select != nil && len(candidates) > 0 {
-		err := r.Select(ctx, tx, Criteria{Before: time.UnixMilli(int64(getFloor(criteria))), Parameters: criteria.Parameters}, candidates)
-		if err != nil {
-			return nil, err
-		}
-	}
-	finished := candidates[:0]
-	for _, candidate := range candidates {
-		candidate.IsFinished = candidate.IsFinished || r.Select == nil
-		if !candidate.IsFinished {
-			continue
-		}
-		if r.IsArchived == (candidate.Document == "") || strings.Contains(candidate.Document, "\n") {
-			return nil, txerror.New(CodeInternal, "rule %q has IsArchived=%t, and gave ID %.64q the document %.64q",
-				r.Name, r.IsArchived, candidate.ID, candidate.Document)
-		}
-		finished = append(finished, candidate)
-	}
-	return finished, nil
+	r.retentionRules[rule.Name] = rule.convertToInternal()
 }

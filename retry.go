@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -53,6 +53,7 @@ type retrier struct {
 	// budget is nil for a request of an open transaction.
 	budget *retryBudget
 
+	nodeLosses        NodeLossGuard
 	failureCount      int
 	firstConflictTime time.Time
 	responseMargin    time.Duration
@@ -80,7 +81,7 @@ func (r *retrier) awaitRetry(ctx context.Context, err error) error {
 		}
 		return r.getFinalError(ctx, err)
 	}
-	if r.isInProcess && ctx.Value(hosting.RemoteCallerKey{}) != nil && protocol.IsRemovedNodeError(txerror.Convert(err)) {
+	if r.isInProcess && ctx.Value(nodeapi.RemoteCallerKey{}) != nil && protocol.IsRemovedNodeError(txerror.Convert(err)) {
 		return r.getFinalError(ctx, err)
 	}
 	r.lastErr = err
@@ -91,12 +92,28 @@ func (r *retrier) awaitRetry(ctx context.Context, err error) error {
 	return nil
 }
 
-// isConflictFinal reports whether err is a conflict and conflictTimeout has passed since the first one.
+// awaitGuardedRetry is awaitRetry for a request that runs an application's procedures.
+func (r *retrier) awaitGuardedRetry(ctx context.Context, err error) error {
+	final := r.nodeLosses.CheckAttempt(err)
+	if final == nil {
+		return r.awaitRetry(ctx, err)
+	}
+	if failure := *txerror.Convert(final); r.unknownErr != nil {
+		failure.Code = CodeOutcomeUnknown
+		return &failure
+	}
+	return final
+}
+
+// isConflictFinal reports whether err is ErrOversubscribed, or a conflict and conflictTimeout has passed since the first one.
 func (r *retrier) isConflictFinal(ctx context.Context, err error) bool {
+	if errors.Is(err, ErrOversubscribed) {
+		return true
+	}
 	if r.conflictTimeout <= 0 || !errors.Is(err, ErrConflict) {
 		return false
 	}
-	now := hosting.GetRetryClock(ctx).GetTime()
+	now := nodeapi.GetRetryClock(ctx).GetTime()
 	if r.firstConflictTime.IsZero() {
 		r.firstConflictTime = now
 	}
@@ -110,9 +127,9 @@ func (r *retrier) waitForBackoff(ctx context.Context, err error) bool {
 		limit = max(limit, r.budget.addWaiter())
 		defer r.budget.removeWaiter()
 	}
-	retryClock := hosting.GetRetryClock(ctx)
+	retryClock := nodeapi.GetRetryClock(ctx)
 	delay := txerror.Convert(err).RetryAfter + retryClock.DrawJitter(limit)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Value(hosting.RemoteCallerKey{}) != nil {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Value(nodeapi.RemoteCallerKey{}) != nil {
 		remainingTime := time.Until(deadline)
 		r.responseMargin = max(r.responseMargin, min(remainingTime/responseMarginDivisor, maxResponseMargin))
 		if r.unknownErr == nil && delay > remainingTime-r.responseMargin {

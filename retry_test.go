@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -213,7 +213,7 @@ func TestHandlerReturnsRefusalBeforeItsCallerTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for timeout, maxDuration := range map[time.Duration]time.Duration{5 * time.Second: 4 * time.Second, time.Second: 750 * time.Millisecond} {
 			client, dispatcher := newScriptedClient(CodeOverloaded)
-			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), hosting.RemoteCallerKey{}, true), timeout)
+			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), nodeapi.RemoteCallerKey{}, true), timeout)
 			startTime := time.Now()
 			_, err := emptyProcedure.Run(ctx, client, struct{}{})
 			cancel()

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -122,7 +123,13 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 		if request.Age == 0 {
 			request.Age = response.Age
 		}
-		if err := retries.awaitRetry(ctx, response.Err); err != nil {
+		var err error
+		if strings.HasPrefix(request.Procedure, protocol.OperatorPrefix) {
+			err = retries.awaitRetry(ctx, response.Err)
+		} else {
+			err = retries.awaitGuardedRetry(ctx, response.Err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -156,7 +163,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 		if err == nil {
 			return nil
 		}
-		if err = retries.awaitRetry(ctx, err); err != nil {
+		if err = retries.awaitGuardedRetry(ctx, err); err != nil {
 			return err
 		}
 	}
@@ -166,7 +173,7 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 func (s *Session) runBody(ctx context.Context, body func(context.Context, *Tx) error) (Timestamp, error) {
 	// An abort that fails has stopped the renewal, or has prevented the parent's commit.
 	defer func() { _ = s.Abort(ctx) }()
-	bodyContext, cancel := hosting.MergeContexts(markInsideTransaction(ctx), s.ctx)
+	bodyContext, cancel := nodeapi.MergeContexts(markInsideTransaction(ctx), s.ctx)
 	defer cancel()
 	err := txerror.ReplaceNilPointer(body(bodyContext, s.Tx))
 	if err == nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -36,7 +36,7 @@ type Record struct {
 // Outside a snapshot it locks what it reads, like ReadRange. A snapshot lasts at most one deadline, and Client.Scan
 // has no time limit.
 func (tx *Tx) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] {
-	e, isProcedure := tx.executor.(hosting.ProcedureExecutor)
+	e, isProcedure := tx.executor.(nodeapi.ProcedureExecutor)
 	if !isProcedure || e.GetSnapshotActivity() == nil {
 		return tx.iteratePages(ctx, prefix)
 	}
@@ -50,7 +50,12 @@ func (c *Client) Scan(ctx context.Context, prefix Key) iter.Seq2[Record, error] 
 	layout := c.getLayout()
 	confirmError := func(site string, err error) error { return c.confirmKeyError(ctx, layout, site, err) }
 	return iterateRecords(ctx, layout, prefix, confirmError, func(keyRange scan.Range) iter.Seq2[protocol.Record, error] {
-		snapshot, err := scan.Open(ctx, c.runOperatorProcedure, keyRange)
+		snapshot, _, err := scan.OpenWithNewestMap(ctx, c.getLayout, func(layout *topology.Topology) (_ *scan.Snapshot, err error) {
+			if keyRange.Shards, err = keyspace.LocateShards(layout, prefix.Site, prefix.Affinity); err != nil {
+				return nil, err
+			}
+			return scan.Open(ctx, c.runOperatorProcedure, keyRange)
+		})
 		if err != nil {
 			return yieldError(err)
 		}
@@ -71,8 +76,9 @@ type Snapshot struct {
 // OpenSnapshot returns a state that includes every acknowledged commit. It needs operator rights,
 // and retries for up to a minute while a shard has no leader or an in-doubt intent. The caller closes it.
 func (c *Client) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
-	layout := c.getLayout()
-	snapshot, err := scan.OpenCluster(ctx, c.runOperatorProcedure, layout)
+	snapshot, layout, err := scan.OpenWithNewestMap(ctx, c.getLayout, func(layout *topology.Topology) (*scan.Snapshot, error) {
+		return scan.OpenCluster(ctx, c.runOperatorProcedure, layout)
+	})
 	if err != nil {
 		return nil, err
 	}

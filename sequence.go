@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
@@ -29,7 +29,7 @@ func (b *Batch) ContinueSequence() { b.continuesSequence = true }
 func (p *Procedure[In, Out]) QueueFallback(batch *Batch, input *In) {
 	last := len(batch.inserts) - 1
 	if last < 0 || batch.inserts[last].index != len(batch.steps)-1 {
-		batch.queueCall(hosting.Call{Procedure: p.name}, batch.newSequenceError("does not follow an insert"))
+		batch.queueCall(nodeapi.Call{Procedure: p.name}, batch.newSequenceError("does not follow an insert"))
 		return
 	}
 	call := &batch.calls[len(batch.calls)-1]
@@ -42,7 +42,7 @@ func (p *Procedure[In, Out]) QueueFallback(batch *Batch, input *In) {
 func (b *Batch) extendSequence(shard ident.GroupID, arguments []byte, err error) {
 	callIndex := int32(len(b.calls) - 1)
 	call := &b.calls[callIndex]
-	switch _, isInProcedure := b.tx.executor.(hosting.ProcedureExecutor); {
+	switch _, isInProcedure := b.tx.executor.(nodeapi.ProcedureExecutor); {
 	case err != nil:
 	case !isInProcedure:
 		err = b.newSequenceError("is not in a procedure")
@@ -103,12 +103,12 @@ func (b *Batch) attributeError(index int, err error) error {
 	return &failure
 }
 
-func readStepResult(r *wire.Reader) hosting.Result {
+func readStepResult(r *wire.Reader) nodeapi.Result {
 	output, err := protocol.ReadStepResult(r)
 	if err != nil {
-		return hosting.Result{Err: err}
+		return nodeapi.Result{Err: err}
 	}
-	return hosting.Result{Output: output}
+	return nodeapi.Result{Output: output}
 }
 
 // getFallbackOutput is GetOutput for a QueueFallback.

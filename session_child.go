@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -149,11 +149,11 @@ func (s *Session) forgetChild(c *sessionChild) {
 	}
 }
 
-// Wait implements hosting.Child.
+// Wait implements nodeapi.Child.
 func (c *sessionChild) Wait(ctx context.Context) ([]byte, error) { return c.WaitAndDecode(ctx, nil) }
 
-// WaitAndDecode implements hosting.Child.
-func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
+// WaitAndDecode implements nodeapi.Child.
+func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder nodeapi.Decoder) ([]byte, error) {
 	result, err := c.receiveResult(ctx, decoder)
 	if err != nil {
 		return result, err
@@ -168,7 +168,7 @@ func (c *sessionChild) WaitAndDecode(ctx context.Context, decoder hosting.Decode
 }
 
 // receiveResult is WaitAndDecode without Session.flushReceipts.
-func (c *sessionChild) receiveResult(ctx context.Context, decoder hosting.Decoder) ([]byte, error) {
+func (c *sessionChild) receiveResult(ctx context.Context, decoder nodeapi.Decoder) ([]byte, error) {
 	c.mutex.Lock()
 	c.waiterCount++
 	c.mutex.Unlock()
@@ -201,7 +201,7 @@ func (c *sessionChild) rejectOutput(err error) {
 	}
 }
 
-// Cancel implements hosting.Child.
+// Cancel implements nodeapi.Child.
 func (c *sessionChild) Cancel() {
 	c.lockOutcome()
 	defer c.unlockOutcome()

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -48,12 +48,12 @@ func (s *Session) sendCall(ctx context.Context, request protocol.Request) (proto
 	return response, err
 }
 
-func (e sessionExecutor) RunCall(ctx context.Context, call hosting.Call) ([]byte, error) {
+func (e sessionExecutor) RunCall(ctx context.Context, call nodeapi.Call) ([]byte, error) {
 	defer e.beginBlocking()()
 	return e.StartCall(ctx, call).WaitAndDecode(ctx, call.Decoder)
 }
 
-func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosting.Child {
+func (e sessionExecutor) StartCall(ctx context.Context, call nodeapi.Call) nodeapi.Child {
 	defer e.beginBlocking()()
 	s := e.session
 	if err := s.prepareOperation(ctx); err != nil {
@@ -75,9 +75,9 @@ func (e sessionExecutor) StartCall(ctx context.Context, call hosting.Call) hosti
 	})
 }
 
-func (e sessionExecutor) RunCalls(ctx context.Context, calls []hosting.Call, results []hosting.Result) {
+func (e sessionExecutor) RunCalls(ctx context.Context, calls []nodeapi.Call, results []nodeapi.Result) {
 	defer e.beginBlocking()()
-	children := make([]hosting.Child, len(calls))
+	children := make([]nodeapi.Child, len(calls))
 	for index, call := range calls {
 		children[index] = e.StartCall(ctx, call)
 	}
@@ -104,7 +104,7 @@ func (s *Session) runSubtransaction(ctx context.Context, id uint64, body func(co
 	return err
 }
 
-func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) hosting.Child {
+func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) nodeapi.Child {
 	defer e.beginBlocking()()
 	s := e.session
 	if err := s.prepareOperation(ctx); err != nil {
@@ -117,7 +117,7 @@ func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, b
 	return c
 }
 
-func (e sessionExecutor) AddFailedChild(ctx context.Context, failure error) hosting.Child {
+func (e sessionExecutor) AddFailedChild(ctx context.Context, failure error) nodeapi.Child {
 	defer e.beginBlocking()()
 	_ = e.session.prepareOperation(ctx) // failure is the error of the child in any case.
 	return e.session.addFailedChild(failure)

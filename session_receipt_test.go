@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
@@ -18,7 +18,7 @@ func TestLostReceiptPreventsCommit(t *testing.T) {
 			if hasSharedChild {
 				client.newSession(protocol.Handle{}, session).GetHandle()
 			}
-			_, err := session.executor.RunCall(t.Context(), hosting.Call{})
+			_, err := session.executor.RunCall(t.Context(), nodeapi.Call{})
 			if handle := session.GetHandle(); getCode(err) != expectedCode || handle != "" || session.ctx.Err() == nil {
 				t.Errorf("hasSharedChild=%t: the call returned %v, the handle is %q, and the session's context has error %v",
 					hasSharedChild, err, handle, session.ctx.Err())

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/timers"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/walltime"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -38,7 +38,7 @@ func (tx *Tx) GetClusterTime(ctx context.Context) (ClusterTime, error) {
 	if err := tx.checkInProcedure("GetClusterTime"); err != nil {
 		return ClusterTime{}, err
 	}
-	result, err := tx.executor.RunCall(ctx, hosting.Call{Procedure: timers.ClusterTimeProcedure})
+	result, err := tx.executor.RunCall(ctx, nodeapi.Call{Procedure: timers.ClusterTimeProcedure})
 	if err != nil {
 		return ClusterTime{}, err
 	}
@@ -58,13 +58,13 @@ func (tx *Tx) SetCommitDeadline(ctx context.Context, deadline time.Time) error {
 	}
 	var w wire.Writer
 	w.PutInt(deadline.UnixMilli())
-	_, err := tx.executor.RunCall(ctx, hosting.Call{Procedure: timers.CommitDeadlineProcedure, Arguments: w.Data})
+	_, err := tx.executor.RunCall(ctx, nodeapi.Call{Procedure: timers.CommitDeadlineProcedure, Arguments: w.Data})
 	return err
 }
 
 // IsOneShotRoot reports whether tx belongs to a procedure that commits when it returns, so that no caller can delay that.
 func (tx *Tx) IsOneShotRoot() bool {
-	e, isInProcedure := tx.executor.(hosting.ProcedureExecutor)
+	e, isInProcedure := tx.executor.(nodeapi.ProcedureExecutor)
 	return isInProcedure && e.IsOneShotRoot()
 }
 
@@ -113,7 +113,7 @@ func (tx *Tx) putTimer(ctx context.Context, timer Timer, value protocol.Value) e
 }
 
 func (tx *Tx) checkInProcedure(subject string) error {
-	if _, isInProcedure := tx.executor.(hosting.ProcedureExecutor); !isInProcedure {
+	if _, isInProcedure := tx.executor.(nodeapi.ProcedureExecutor); !isInProcedure {
 		return txerror.New(CodeInvalidArgument, "%s needs the Tx of a procedure; call one from this transaction", subject)
 	}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -52,9 +52,9 @@ func (t *Topic[T]) Register(registry *Registry, access TopicAccess) {
 		panic(fmt.Sprintf("fencetx: topic %q is already registered", t.name))
 	}
 	if registry.policy.Topics == nil {
-		registry.policy.Topics = map[string]hosting.TopicAccess{}
+		registry.policy.Topics = map[string]nodeapi.TopicAccess{}
 	}
-	registry.policy.Topics[t.name] = hosting.TopicAccess(access)
+	registry.policy.Topics[t.name] = nodeapi.TopicAccess(access)
 }
 
 // Emit adds an event to tx. It enters the change feed exactly if tx and all its ancestors commit. key selects the

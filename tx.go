@@ -6,7 +6,7 @@ import (
 	"context"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -19,7 +19,7 @@ import (
 // A Tx belongs to one goroutine at a time. StartChild, Procedure.Start, Procedure.CallAll and
 // Batch run work in parallel.
 type Tx struct {
-	executor hosting.Executor[Tx]
+	executor nodeapi.Executor[Tx]
 	layout   *topology.Topology
 	// hasAllSites reports that the committed topology was read, and had no site that layout lacks.
 	hasAllSites bool

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Deploys a cluster to a list of hosts, runs scenarios, and collects reports and logs. See docs/benchmarks.md.
+# Deploys a cluster to a list of hosts, runs scenarios, and collects reports and logs. See docs/reference/benchmarks.md.
 set -euo pipefail
 
 print_usage() {
@@ -14,6 +14,16 @@ On this machine only. HOST is a name, or an index from 0 into the servers and th
   clean   BUNDLE HOST                          stop, and delete the host's data, reports and logs
 On all hosts, through REMOTE_SHELL:
   all     BUNDLE OUTPUT_DIRECTORY 'NAME [BENCH_FLAG...]'...
+Variables of prepare, with their defaults:
+  BINARY                the fencetx binary (built from the checkout)
+  WORK_DIRECTORY        absolute path of the data and logs on each host (/var/tmp/fencetx-benchmark)
+  SITES                 number of sites (one for each server, at most 40)
+  NODES_PER_HOST        nodes on each server (1)
+  GROUPS_PER_HOST       shards for each server (1)
+  TUNING                lines of the nodes' tuning table
+  EMULATE_ROUND_TRIPS   false if the sites are really apart (true)
+  LISTEN_HOST, CLIENT_PORT, PEER_PORT, PRIMARY_PORT  (0.0.0.0, 7400, 11400, 7000)
+The command all reads REMOTE_SHELL (ssh), and run reads JOIN_TIMEOUT (3m).
 END
 	exit 2
 }
@@ -119,20 +129,22 @@ stop_nodes() {
 	done
 }
 
-# The first generator host runs the primary. With several, each also runs a process that sends a share of the traffic.
+# The first generator host runs the primary. With several, each also runs a process that sends a share of the traffic,
+# unless the run writes a history, which needs the clock of one process.
 run_scenario() {
 	local output=$host_directory/output/$1 bench_flags=("${@:2}") exit_code=0 generator_id=""
 	local credentials=(--ca-file "$bundle/deployment/ca.pem" --token-file "$bundle/deployment/tokens/bench.token")
 	local url=https://${servers[0]}:$client_port
 	((host_index >= ${#servers[@]})) || return 0
-	if ((${#generators[@]} > 1)); then
+	if ((${#generators[@]} > 1)) && [[ ! " ${bench_flags[*]} " =~ \ (--history|--scenario[\ =]faults\ ) ]]; then
 		bench_flags+=(--generators "${#generators[@]}" --listen "$listen_host:$primary_port")
 		"$bundle/fencetx" bench "${credentials[@]}" --join "${generators[0]}:$primary_port" --join-timeout "${JOIN_TIMEOUT:-3m}" \
 			>"$output.generator-$host_index.log" 2>&1 &
 		generator_id=$!
 	fi
 	if ((host_index == ${#servers[@]})); then
-		"$bundle/fencetx" bootstrap --url "$url" "${credentials[@]}" >/dev/null
+		"$bundle/fencetx" bootstrap --url "$url" "${credentials[@]}" --timeout 3m >/dev/null
+		SECONDS=0
 		until "$bundle/fencetx" status --check --url "$url" "${credentials[@]}" >"$output.status.txt" 2>&1 || ((SECONDS > 60)); do sleep 0.5; done
 		"$bundle/fencetx" bench --url "$url" "${credentials[@]}" --report "$output.json" "${bench_flags[@]}" 2>"$output.log" |
 			tee "$output.txt" || exit_code=$?

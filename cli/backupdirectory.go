@@ -1,11 +1,10 @@
 package cli
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -51,22 +50,22 @@ func (p backupPoint) isBefore(other backupPoint) bool {
 // backupPoints is in the order of the snapshots.
 type backupPoints []backupPoint
 
-func listBackupPoints(directory string) (points backupPoints, _ error) {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		number, isMember := parseMemberName(entry.Name())
+func (s backupStorage) listPoints(ctx context.Context, directory string) (points backupPoints, _ error) {
+	names, err := s.listNames(ctx, directory)
+	for _, name := range names {
+		number, isMember := parseMemberName(name)
 		if !isMember {
 			continue
 		}
-		point := backupPoint{Path: filepath.Join(directory, entry.Name()), number: number}
-		point.Header, point.err = readBackupHeader(point.Path)
+		point := backupPoint{Path: filepath.Join(directory, name), number: number}
+		point.Header, point.err = s.readHeader(ctx, point.Path)
 		index := len(points)
 		for index > 0 && point.isBefore(points[index-1]) {
 			index--
 		}
 		points = slices.Insert(points, index, point)
 	}
-	return points, WithExitCode(err, ExitUsage)
+	return points, err
 }
 
 // parseMemberName recognizes the name of a backup in a directory of backups.
@@ -77,31 +76,6 @@ func parseMemberName(name string) (number int, isMember bool) {
 
 // generatedNamePattern matches the names that planIncrement returns.
 var generatedNamePattern = regexp.MustCompile(`^[0-9]{6}-[A-Z2-7]{8}\.backup$`)
-
-func readBackupHeader(path string) (header backup.Header, _ error) {
-	err := readFiles([]string{path}, func(inputs []io.Reader) (err error) {
-		header, err = backup.ReadHeader(inputs[0])
-		return err
-	})
-	if err != nil {
-		return backup.Header{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return header, nil
-}
-
-// readFiles calls read with the open files at paths.
-func readFiles[Input io.Reader](paths []string, read func(inputs []Input) error) (err error) {
-	var inputs []Input
-	for _, path := range paths {
-		file, openErr := os.Open(path)
-		if openErr != nil {
-			return WithExitCode(openErr, ExitUsage)
-		}
-		defer func() { err = errors.Join(err, file.Close()) }()
-		inputs = append(inputs, io.Reader(file).(Input))
-	}
-	return read(inputs)
-}
 
 // findPoint returns the index of the backup with the ID at, of the last one up to the time at or, if at is empty, of the last one.
 func (points backupPoints) findPoint(at string) (int, error) {
@@ -133,42 +107,58 @@ func (points backupPoints) listChain(at string) (paths []string, _ error) {
 	return paths, nil
 }
 
-// planIncrement returns the path of the next backup in directory, and the chain of its base.
-func planIncrement(directory string) (path string, chain []string, _ error) {
-	if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
-		return "", nil, WithExitCode(err, ExitUsage)
+// planIncrement plans the next backup in directory. It is a full one if the command has no key for the last chain.
+func (s backupStorage) planIncrement(ctx context.Context, directory string) (plan backupPlan, _ error) {
+	if destination, err := s.openContinuous(ctx, directory); err != nil {
+		return plan, err
+	} else if destination != nil {
+		return plan, WithExitCode(fmt.Errorf("%s has a continuous backup; choose another destination", s.describePath(directory)), ExitUsage)
 	}
-	durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)
-	points, err := listBackupPoints(directory)
+	if s.bucket == nil {
+		if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
+			return plan, WithExitCode(err, ExitUsage)
+		}
+		durablefile.RemoveAbandonedFiles(directory, generatedNamePattern.MatchString)
+	}
+	points, err := s.listPoints(ctx, directory)
 	number := 1
 	for _, point := range points {
 		number = max(number, point.number+1)
 	}
-	if err == nil && len(points) > 0 {
-		chain, err = points.listChain("")
+	plan.path = filepath.Join(directory, fmt.Sprintf(backupNameFormat, number, rand.Text()[:8]))
+	if err != nil || len(points) == 0 {
+		return plan, err
 	}
-	return filepath.Join(directory, fmt.Sprintf(backupNameFormat, number, rand.Text()[:8])), chain, err
+	last := points[len(points)-1]
+	if last.IsEncrypted && len(s.keys.identities) == 0 {
+		plan.predecessor = &last.Header
+	} else if plan.baseChain, err = points.listChain(""); err != nil {
+		return plan, err
+	}
+	return plan, s.keys.checkEncryption(last.Header)
 }
 
 // resolveChain returns the files that restore the file at path, or the point at of the directory at path.
-func resolveChain(path, at string) ([]string, error) {
-	if info, err := os.Stat(path); at == "" && (err != nil || !info.IsDir()) {
-		return []string{path}, nil
+func (s backupStorage) resolveChain(ctx context.Context, path, at string) ([]string, error) {
+	if isDirectory, err := s.isDirectory(ctx, path); err != nil || at == "" && !isDirectory {
+		return []string{path}, err
 	}
-	points, err := listBackupPoints(path)
+	points, err := s.listPoints(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	return points.listChain(at)
 }
 
-func printBackupPoints(command *cobra.Command, directory string) error {
-	points, err := listBackupPoints(directory)
+func (s backupStorage) printPoints(ctx context.Context, command *cobra.Command, directory string) error {
+	points, err := s.listPoints(ctx, directory)
 	if err != nil {
 		return err
 	}
 	lines := []string{fmt.Sprintf("%d backups", len(points))}
-	for _, point := range points {
+	for index := range points {
+		point := &points[index]
+		point.Path = s.describePath(point.Path)
 		kind := "full"
 		if point.BaseID != "" {
 			kind = "incremental"

@@ -37,16 +37,17 @@ func TestRestoreSelectsEarlierSnapshot(t *testing.T) {
 	// The names are in the order of the snapshots. The commands with the number 2 have overlapped all later ones.
 	for index, name := range []string{"000001-AAAAAAAA", "000002-ZZZZZZZZ", "000002-BBBBBBBB", "000003-AAAAAAAA", "000002-CCCCCCCC"} {
 		path := filepath.Join(directory, name+".backup")
-		summary, err := writeBackupFile(t.Context(), &cobra.Command{}, cluster.GetClient(0), path, paths[:min(index, 1)])
+		summary, err := backupStorage{}.writeBackup(t.Context(), &cobra.Command{}, cluster.GetClient(0), backupPlan{path: path, baseChain: paths[:min(index, 1)]})
 		storagetest.RequireNoError(t, err)
 		paths = append(paths, path)
 		for _, at := range []string{"", summary.CreatedAt.Format(backupTimeFormat)} {
-			if chain, err := resolveChain(directory, at); err != nil || chain[len(chain)-1] != path {
+			if chain, err := (backupStorage{}).resolveChain(t.Context(), directory, at); err != nil || chain[len(chain)-1] != path {
 				t.Errorf("--at %q selects %q with error %v, expected %s", at, chain, err, path)
 			}
 		}
 	}
-	path, chain, err := planIncrement(directory)
+	plan, err := backupStorage{}.planIncrement(t.Context(), directory)
+	path, chain := plan.path, plan.baseChain
 	if expected := []string{paths[0], paths[4]}; err != nil || !strings.HasPrefix(filepath.Base(path), "000004-") || !slices.Equal(chain, expected) {
 		t.Errorf("the next backup is %s on %q with error %v, expected number 4 on %q", path, chain, err, expected)
 	}
@@ -77,7 +78,7 @@ func TestIncrementKeepsAbandonedFiles(t *testing.T) {
 	for name, content := range map[string]string{"000001-AAAAAAAA.backup.1.partial": "records", "000001-BBBBBBBB.backup.2.partial": "", "other.3.partial": "text"} {
 		storagetest.RequireNoError(t, os.WriteFile(name, []byte(content), 0o600))
 	}
-	_, _, err := planIncrement(".")
+	_, err := backupStorage{}.planIncrement(t.Context(), ".")
 	storagetest.RequireNoError(t, err)
 	if names, err := filepath.Glob("*"); err != nil || !slices.Equal(names, []string{"other.3.partial"}) {
 		t.Errorf("the directory has %q with error %v, expected only the unrelated file", names, err)

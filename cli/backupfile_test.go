@@ -28,7 +28,7 @@ func TestEarlierSnapshotReplacesBackup(t *testing.T) {
 	storagetest.RequireNoError(t, err)
 	putRecord(t, cluster, "paid")
 	runAtCluster(t, cluster, 0, "backup", path)
-	if prepareReplacement(&cobra.Command{}, path, earlier.Header) == nil {
+	if (backupStorage{}).prepareReplacement(t.Context(), &cobra.Command{}, path, earlier.Header) == nil {
 		t.Error("a command that finishes late may replace a later snapshot")
 	}
 	runAtCluster(t, cluster, 0, "backup", path)

@@ -8,6 +8,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
 // environmentPrefix precedes the upper-case name of a flag in its environment variable.
@@ -31,6 +33,8 @@ const errorOutputTimeout = 5 * time.Second
 type Options struct {
 	// Short is the one-line description of the binary.
 	Short string
+	// Version is that of the application. `version` prints it, and `status` and the dashboard show it for each node.
+	Version string
 	// Seed loads sample data. `dev` runs it at every start without --empty, before it writes
 	// cluster.json, so it must be idempotent.
 	Seed DevHook
@@ -58,14 +62,16 @@ type DevCluster struct {
 
 // NewCommand returns the root command of a binary called name, whose nodes host application.
 func NewCommand(name string, application fencetx.Application, options Options) *cobra.Command {
+	application.Version = cmp.Or(options.Version, application.Version)
 	root := &cobra.Command{Use: name, Short: options.Short, SilenceErrors: true, SilenceUsage: true}
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(newDevCommand(options), newInitCommand(), newTopologyCommand(), newTokenCommand(), newNodeCommand(application, options), newStatusCommand(), newFaultCommand())
-	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand())
+	root.AddCommand(newTransactionsCommand(), newLocksCommand(options.RecordFlags), newBackupCommand(), newRestoreCommand(), newPruneCommand(), newVersionCommand(application.Version))
 	root.AddCommand(newRecordsCommand(), newRecoverCommand(), newFreeCommand(), newCheckArchiveCommand())
 	root.AddCommand(newExportReplicasCommand(), newExportGapsCommand(), newDiscardCommand())
+	root.AddCommand(newAuditCommand())
 	root.AddCommand(newBootstrapCommand())
-	root.Version = describeBuild().String()
+	root.Version = describeBuild(application.Version).String()
 	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
 	return root
 }
@@ -115,6 +121,7 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 		}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*hasStarted = true
+			auth.SetUserAgent(command.CommandPath())
 			return run(command, arguments)
 		}
 	}
@@ -127,10 +134,17 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value := os.Getenv(name); value != "" && !flag.Changed {
-			if setErr := flags.Set(flag.Name, value); setErr != nil {
+			if setErr := errors.Join(flags.Set(flag.Name, value), flags.SetAnnotation(flag.Name, environmentAnnotation, []string{name})); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("environment variable %s: %w", name, setErr))
 			}
 		}
 	})
 	return err
+}
+
+// environmentAnnotation marks a flag whose value is from the environment.
+const environmentAnnotation = "environment"
+
+func isOnCommandLine(flag *pflag.Flag) bool {
+	return flag.Changed && flag.Annotations[environmentAnnotation] == nil
 }

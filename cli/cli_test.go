@@ -96,7 +96,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 
 func TestURLIsNoPath(t *testing.T) {
 	t.Chdir(t.TempDir())
-	const url = "s3://user:secret@bucket/name"
+	const url = "gs://user:secret@bucket/name"
 	t.Setenv("FENCETX_DATA_DIR", url)
 	for _, arguments := range [][]string{
 		{"backup", url}, {"backup", "--incremental", url}, {"restore", url}, {"check-archive", url}, {"init", url},
@@ -104,7 +104,7 @@ func TestURLIsNoPath(t *testing.T) {
 		{"free", "--older-than", "1h", "--directory", url, "rule"}, {"echo", "--token-file", url},
 	} {
 		exitCode, _, stderr := executeArguments(nil, arguments...)
-		if exitCode != ExitUsage || !strings.Contains(stderr, "s3://... is a URL") || strings.Contains(stderr, "secret") {
+		if exitCode != ExitUsage || !strings.Contains(stderr, "gs://... is a URL") || strings.Contains(stderr, "secret") {
 			t.Errorf("%q: exit code %d, stderr %q; expected a refusal of the URL", arguments, exitCode, stderr)
 		}
 	}

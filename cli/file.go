@@ -55,11 +55,18 @@ func WriteSnapshotFiles(ctx context.Context, paths []string, write func(outputs 
 // path is not empty and starts with none of prefixes. kind describes a file that starts with one, such as "a backup".
 // It also refuses a file of an archive or of a chain of backups, whose content no other file has.
 func CheckFileKind(path, kind string, prefixes ...string) error {
-	if name := filepath.Base(durablefile.ResolveLinks(path)); archivefile.IsFileName(name) || generatedNamePattern.MatchString(name) {
-		return WithExitCode(fmt.Errorf("output path %q names a file of an archive or of backup --incremental; choose another path", path), ExitUsage)
+	if err := checkReservedName(durablefile.ResolveLinks(path)); err != nil {
+		return err
 	}
 	if err := durablefile.CheckKind(path, kind, prefixes...); err != nil {
 		return WithExitCode(err, ExitUsage)
+	}
+	return nil
+}
+
+func checkReservedName(path string) error {
+	if name := filepath.Base(path); archivefile.IsFileName(name) || generatedNamePattern.MatchString(name) {
+		return WithExitCode(fmt.Errorf("output path %q names a file of an archive or of backup --incremental; choose another path", path), ExitUsage)
 	}
 	return nil
 }

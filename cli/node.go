@@ -11,7 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/crash"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
@@ -36,7 +36,7 @@ func newNodeCommand(application fencetx.Application, options Options) *cobra.Com
 			}
 			if cfg.EnableFaults && options.RegisterFaultProcedures != nil {
 				application.Registry = cmp.Or(application.Registry, fencetx.NewRegistry())
-				library := hosting.RootLibrary.(hosting.Library[fencetx.Tx, fencetx.Client, fencetx.Registry])
+				library := nodeapi.RootLibrary.(nodeapi.Library[fencetx.Tx, fencetx.Client, fencetx.Registry])
 				library.AddFaultProcedures(application.Registry, func() {
 					options.RegisterFaultProcedures(application.Registry, filepath.Dir(configPath))
 				})

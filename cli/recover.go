@@ -48,6 +48,7 @@ func newRecoverCommand() *cobra.Command {
 			return err
 		case plan.IsApplied:
 			err = waitForService(ctx, client, request.Lost)
+			warnOfSuspendedTokens(ctx, command, client)
 		case (request.Apply || request.AcceptLoss) && plan.MayLoseCommits:
 			err = fmt.Errorf("the plan may lose commits, so it needs %s", formatAcceptanceFlags(plan))
 		}
@@ -56,19 +57,22 @@ func newRecoverCommand() *cobra.Command {
 	return command
 }
 
-// waitForService returns once every group serves on a node outside lost.
+// waitForService returns once every group serves on a node outside lost, and every record has exactly one owner.
 func waitForService(ctx context.Context, client *admin.Client, lost []string) error {
+	var coverageErr error
 	for {
 		status, err := client.GetClusterStatus(ctx)
 		if err != nil {
 			return fmt.Errorf("the plan is applied and needs no further command, but not every group is known to "+
-				"serve yet; see status: %w", err)
+				"serve yet; see status: %w", errors.Join(coverageErr, err))
 		}
 		if err := checkNoFrozenNode(status, lost); err != nil {
 			return err
 		}
 		if len(admin.ListWaitingGroups(status, lost)) == 0 {
-			return nil
+			if coverageErr = admin.CheckCoverage(status, lost); coverageErr == nil {
+				return nil
+			}
 		}
 		time.Sleep(recoveryPollInterval)
 	}

@@ -22,6 +22,11 @@ func fetchRecoveryAdvice(ctx context.Context, planner recoveryPlanner, status *a
 	if len(admin.ListWaitingGroups(status, nil)) == 0 || !slices.ContainsFunc(status.Nodes, hasJoined) {
 		return ""
 	}
+	if len(status.Nodes)+len(status.UnreachableNodes) > maxListedNodes {
+		// A preview collects the evidence of every group from every node, which is too much for each election.
+		return "if groups keep waiting, first start the unreachable nodes, which loses nothing; if you cannot, " +
+			"`fencetx recover --lost NODE,...` previews a recovery"
+	}
 	silent := container.ConvertSlice(status.UnreachableNodes, (*adminv1.UnreachableNode).GetName)
 	lost, command, condition := slices.Concat(silent, listSupersededNodes(status)), "fencetx recover", ""
 	if len(lost) > 0 {

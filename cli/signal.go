@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 )
 
 // errTerminated is the cause of a command's context after SIGTERM, as opposed to SIGINT.
@@ -13,6 +15,10 @@ var errTerminated = fmt.Errorf("received SIGTERM: %w", context.Canceled)
 
 // newSignalContext ignores a repeated SIGTERM, because supervisors send one to the process and another to its group.
 func newSignalContext() (context.Context, func()) {
+	if virtualtime.IsActive() {
+		// The runtime delivers signals from outside the bubble.
+		return context.WithCancel(context.Background())
+	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	interrupts, terminations := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(interrupts, syscall.SIGINT)

@@ -60,9 +60,12 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 		{"Largest clock skew", formatDuration(status.MaxClockSkew)},
 	}
 	summary = slices.Concat(summary, describeVersions(status), describeCertificates(status), describeScrub(status))
+	if backup := admin.FindBackupStatus(status.Nodes); backup != nil {
+		summary = append(summary, []any{"Continuous backup", describeBackup(backup)})
+	}
 	appendList := func(label string, names []string) {
 		if len(names) > 0 {
-			summary = append(summary, []any{label, strings.Join(names, ", ")})
+			summary = append(summary, []any{label, formatFirstNames(names)})
 		}
 	}
 	for _, problem := range status.DataProblems {
@@ -92,7 +95,11 @@ func formatClusterStatus(status *adminv1.ClusterStatus) string {
 	for _, group := range status.ChangingGroups {
 		summary = append(summary, []any{"Changing", formatChangingGroup(group)})
 	}
-	return formatTable(summary) + "\n" + formatNodes(status)
+	summary = append(summary, describeBalancing(status)...)
+	if len(status.Nodes)+len(status.UnreachableNodes) > maxListedNodes {
+		return formatTable(limitRepeatedRows(summary)) + "\n" + formatSites(status) + formatShardLoads(status)
+	}
+	return formatTable(summary) + "\n" + formatNodes(status) + formatShardLoads(status)
 }
 
 // describeScrub returns the row for the node whose scrub has made the least progress.
@@ -133,17 +140,8 @@ func describeCertificates(status *adminv1.ClusterStatus) (rows [][]any) {
 func formatNodes(status *adminv1.ClusterStatus) string {
 	rows := [][]any{{"NODE", "URL", "STATE", "LEADS", "COMMITS", "LOCK HOLDERS", "CLOCK SKEW", "CPU TIME", "MEMORY"}}
 	for _, node := range status.Nodes {
-		var leaderCount, lockHolderCount int64
-		for _, replica := range node.Replicas {
-			if replica.Leader == node.Name {
-				leaderCount++
-			}
-		}
-		for _, usage := range node.Coordinators {
-			lockHolderCount += usage.LockHolders
-		}
-		rows = append(rows, []any{node.Name, node.Url, getNodeState(node), fmt.Sprintf("%d/%d", leaderCount, len(node.Replicas)), node.Counters.GetCommits(),
-			lockHolderCount, formatDuration(node.ClockSkew), formatDuration(node.Process.GetCpuTime()), fmt.Sprintf("%d MiB", node.Process.GetMemoryBytes()>>20)})
+		rows = append(rows, []any{node.Name, node.Url, getNodeState(node), fmt.Sprintf("%d/%d", countLeaders(node), len(node.Replicas)), node.Counters.GetCommits(),
+			countLockHolders(node), formatDuration(node.ClockSkew), formatDuration(node.Process.GetCpuTime()), fmt.Sprintf("%d MiB", node.Process.GetMemoryBytes()>>20)})
 	}
 	for _, node := range status.UnreachableNodes {
 		row := []any{node.Name, node.Url, "unreachable"}

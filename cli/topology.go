@@ -35,16 +35,18 @@ type topologyResult struct {
 	Changes []topology.Change `json:"changes"`
 	// Directory has the files of a new node.
 	Directory string `json:"directory,omitempty"`
+	// Group is the name of a new shard or coordinator.
+	Group string `json:"group,omitempty"`
 }
 
 func newTopologyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "topology",
-		Short: "Add and remove nodes and sites, and move replicas in a running cluster",
+		Short: "Add and remove nodes and sites, move replicas and split shards in a running cluster",
 		Long:  "Change a running cluster. An interrupted subcommand leaves a working cluster; repeat it to continue.",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return WithExitCode(errors.New("topology needs a subcommand: show, add-node, add-site, remove-node, remove-site, move or rebalance"), ExitUsage)
+			return WithExitCode(errors.New("topology needs a subcommand: show, add-node, add-site, remove-node, remove-site, move, rebalance, split or add-coordinator"), ExitUsage)
 		},
 	}
 	t := &topologyCommands{remote: AddRemoteFlags(command, 0)}
@@ -54,7 +56,7 @@ func newTopologyCommand() *cobra.Command {
 	move.Flags().StringVar(&t.source, "from", "", "the `node` that loses its replica (default: the one on the site of NODE, or else the last follower)")
 	command.AddCommand(
 		&cobra.Command{Use: "show", Short: "List the nodes of each group's replicas", Args: cobra.NoArgs, RunE: t.showTopology},
-		t.newAddNodeCommand(), t.newAddSiteCommand(),
+		t.newAddNodeCommand(), t.newAddSiteCommand(), t.newSplitCommand(), t.newAddCoordinatorCommand(),
 		t.newRemoveCommand("remove-node NODE", "Move a node's replicas to other nodes, of its site if there are any, and remove it", func(arguments []string) topology.Change {
 			return topology.Change{Kind: topology.ChangeRemoveNode, Node: arguments[0]}
 		}),
@@ -166,13 +168,8 @@ func (r *Remote) fetchChanges(ctx context.Context) (identity string, changes []t
 	if err != nil {
 		return "", nil, err
 	}
-	changes = make([]topology.Change, len(response.Changes))
-	for index, message := range response.Changes {
-		if changes[index], err = admin.DecodeChange(message); err != nil {
-			return "", nil, err
-		}
-	}
-	return response.Identity, changes, nil
+	changes, err = admin.DecodeChanges(response)
+	return response.Identity, changes, err
 }
 
 // reachGoal prints each change, and each reason for a long wait, to stderr.
@@ -220,8 +217,8 @@ func (t *topologyCommands) newAddSiteCommand() *cobra.Command {
 		return nil
 	})
 	command.Flags().StringSliceVar(&replicaSites, "replica-sites", nil, "the two `sites` that replicate the new one, the nearest first")
-	command.Flags().Uint32Var(&change.ShardCount, "shards", 1, "the site's shards, which cannot change later")
-	command.Flags().Uint32Var(&change.CoordinatorCount, "coordinators", 1, "the site's coordinators, which cannot change later")
+	command.Flags().Uint32Var(&change.ShardCount, "shards", 1, "the site's first shards")
+	command.Flags().Uint32Var(&change.CoordinatorCount, "coordinators", 1, "the site's first coordinators")
 	return command
 }
 

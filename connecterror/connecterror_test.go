@@ -55,7 +55,8 @@ func TestDecodeClassifiesTransportErrors(t *testing.T) {
 	}{
 		{"lost commit", lostConnection, true, txerror.OutcomeUnknown},
 		{"cause from a sibling", connect.NewError(connect.CodeUnknown, txerror.New(txerror.Conflict, "sibling")), true, txerror.OutcomeUnknown},
-		{"unreadable token", connect.NewError(connect.CodeUnavailable, auth.CredentialsError{Failure: txerror.New(txerror.InvalidArgument, "token")}), true, txerror.InvalidArgument},
+		{"unreadable token", connect.NewError(connect.CodeUnavailable, auth.CredentialsError{Failure: txerror.New(txerror.InvalidArgument, "token")}),
+			true, txerror.InvalidArgument},
 		{"lost read", lostConnection, false, txerror.Unavailable},
 		{"refused connection", connect.NewError(connect.CodeUnavailable, &net.OpError{Op: "dial", Err: io.EOF}), true, txerror.Unavailable},
 		{"oversized request", connect.NewWireError(connect.CodeResourceExhausted, io.EOF), true, txerror.InvalidArgument},

@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,7 +11,7 @@ import (
 
 // adjustInventory applies signed changes in order, and records its answer under the request's ID in the same round.
 func adjustInventory(ctx context.Context, tx *fencetx.Tx, request inventoryRequest) (recordCount, error) {
-	if err := request.validateAdjustment(); err != nil {
+	if err := cmp.Or(checkInventoryRight(ctx), request.validateAdjustment()); err != nil {
 		return 0, err
 	}
 	id := newRequestID(adjustmentPrefix+request.id, appendItems(nil, request.items))
@@ -50,7 +51,7 @@ func (r *inventoryRequest) validateAdjustment() error {
 
 // loadInventory creates the records that are absent, and returns their number.
 func loadInventory(ctx context.Context, tx *fencetx.Tx, request inventoryRequest) (recordCount, error) {
-	if err := validateItems("items", request.items, 0); err != nil {
+	if err := cmp.Or(checkInventoryRight(ctx), validateItems("items", request.items, 0)); err != nil {
 		return 0, err
 	}
 	operations := appendItemOperations(make([]operation, 0, len(request.items)), request.items, operationCreate)

@@ -48,6 +48,9 @@ func amendBooking(ctx context.Context, tx *fencetx.Tx, request amendRequest) (bo
 		return bookingState{}, err
 	}
 	booking := &request.booking
+	if err := checkPayer(ctx, booking); err != nil {
+		return bookingState{}, err
+	}
 	id := newRequestID(amendmentPrefix+NormalizeID(request.id), appendContent(appendString(nil, booking.ID), booking))
 	batch := tx.NewBatch()
 	batch.QueueInsert(id.key, id.record)
@@ -140,6 +143,11 @@ func planCounterChanges(previous, next *Booking) []operation {
 		}
 		indexes[op.key] = len(changes)
 		changes = append(changes, op)
+	}
+	for index := range changes {
+		if changes[index].number < 0 {
+			changes[index].kind = getDebitKind(next, false)
+		}
 	}
 	var zeroDebitKey fencetx.Key
 	if next.hasPayment() && next.Payment.Amount == 0 {

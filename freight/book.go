@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // bookingPlan is the first round of a booking.
@@ -25,6 +26,9 @@ var planPool = sync.Pool{New: func() any { return &bookingPlan{} }}
 func runBooking(ctx context.Context, tx *fencetx.Tx, request *bookRequest) (bookingState, error) {
 	booking := &request.booking
 	if err := booking.Validate(); err != nil {
+		return bookingState{}, err
+	}
+	if err := checkPayer(ctx, booking); err != nil {
 		return bookingState{}, err
 	}
 	stored := StoredBooking{Status: StatusCommitted, Booking: *booking}
@@ -91,12 +95,21 @@ func (p *bookingPlan) planBooking(request *bookRequest, stored *StoredBooking) {
 		return
 	}
 	operations := slices.Grow(p.operations, operationCount)
-	addKind := operationAddRequired
-	if request.isComposed {
-		addKind = operationAdd
-	}
-	operations = appendCounterOperations(operations, &keys, booking, addKind, -1)
+	operations = appendCounterOperations(operations, &keys, booking, getDebitKind(booking, !request.isComposed), -1)
 	p.operations = appendBerthOperations(operations, &keys, booking)
+}
+
+func getDebitKind(booking *Booking, isRequired bool) operationKind {
+	switch {
+	case isRequired && booking.NoWait:
+		return operationAddRequiredNoWait
+	case isRequired:
+		return operationAddRequired
+	case booking.NoWait:
+		return operationAddNoWait
+	default:
+		return operationAdd
+	}
 }
 
 // appendBerthOperations appends the checks and claims of booking, except those of claimOverlapping.
@@ -142,9 +155,10 @@ func interpretOutcomes(booking *Booking, operations []operation, outcomes []outc
 		switch {
 		case result.isUnknownRecord():
 			return newUnknownBookingRecordError(op, result.status)
-		case result.status == outcomeConflict:
-			conflict = &fencetx.Error{Code: fencetx.CodeConflict, RetryAfter: time.Duration(result.number),
-				Message: fmt.Sprintf("site %q: %s", op.key.Site, result.data)}
+		case result.status == outcomeConflict || result.status == outcomeOversubscribed:
+			if !errors.Is(conflict, fencetx.ErrOversubscribed) {
+				conflict = newCounterConflict(op, &result, booking.NoWait)
+			}
 		case result.status == outcomeWithdrawn:
 			withdrawal = fencetx.ErrWithdrawn
 		case result.status == outcomeDone && op.kind == operationClaim:
@@ -163,6 +177,16 @@ func interpretOutcomes(booking *Booking, operations []operation, outcomes []outc
 		return selectError(callErr, conflict)
 	}
 	return cmp.Or(rejection, conflict, withdrawal)
+}
+
+// newCounterConflict returns the error of a counter's result. With noWait, no conflict may be retried.
+func newCounterConflict(op *operation, result *outcome, noWait bool) error {
+	conflict := &fencetx.Error{Code: fencetx.CodeConflict, RetryAfter: time.Duration(result.number),
+		Message: fmt.Sprintf("site %q: %s", op.key.Site, result.data)}
+	if noWait || result.status == outcomeOversubscribed {
+		conflict.Reason = txerror.Convert(fencetx.ErrOversubscribed).Reason
+	}
+	return conflict
 }
 
 // selectError returns the first error, unless that is a withdrawal and the second the conflict that names its cause.
@@ -191,6 +215,9 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 	if err := booking.Validate(); err != nil {
 		return bookingState{}, err
 	}
+	if err := checkPayer(ctx, booking); err != nil {
+		return bookingState{}, err
+	}
 	operations := appendFallbackReads([]operation{{kind: operationRead, key: GetBookingKey(booking.ID)}}, booking, 0)
 	values, err := readValues(ctx, tx, operations)
 	if err != nil {
@@ -200,6 +227,9 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 		return bookingState{}, nil
 	}
 	stored, err := matchBookingRecord(booking, values[0].data)
+	if err == nil && !stored.hasUnknownOwner() && !getPartner(ctx).maySee(&stored) {
+		return bookingState{}, newError(ErrIDReused, "id %q belongs to a booking that an amendment has moved to another account", booking.ID)
+	}
 	if err != nil || !stored.hasWindows() {
 		return newBookingState(&stored, ""), err
 	}

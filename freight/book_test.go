@@ -1,13 +1,17 @@
 package freight_test
 
 import (
+	"context"
 	"math"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestBook(t *testing.T) {
@@ -266,4 +270,29 @@ func checkQuoteTimestamps(f *fixture) {
 	if quote, err := f.client.Quote(f.ctx, freight.Query{MinTimestamp: math.MaxInt64 / 2}); err == nil || f.ctx.Err() != nil {
 		f.Errorf("a quote from the far future is %+v with error %v, expected a refusal before the timeout", quote, err)
 	}
+}
+
+// An isolated node cannot reach a shard, so only its copies can answer.
+func TestStaleQuoteIsAnsweredAtItsNode(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		cluster := startCluster(t, fencetxtest.Options{StableLeaders: true})
+		f := newFixture(t, cluster)
+		first, second := f.createVoyage(siteB, "V", 5), f.createVoyage(siteB, "W", 7)
+		query := freight.Query{Voyages: []freight.Record{first, second, f.createVoyage(siteC, "V", 9)}, MaxStaleness: 500 * time.Millisecond}
+		query.MinTimestamp = f.commitBooking(f.newBooking("booking", withSlots(first, 1))).Timestamp
+		for range 20 {
+			f.getQuote(query)
+			time.Sleep(100 * time.Millisecond)
+		}
+		cluster.IsolateNode(0)
+		if quantities := f.getQuote(query).Voyages; !slices.Equal(quantities, []int64{4, 7, 9}) {
+			t.Errorf("the quote has the quantities %v, expected 4, 7 and 9", quantities)
+		}
+		time.Sleep(query.MaxStaleness)
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		if quote, err := f.client.Quote(ctx, query); err == nil {
+			t.Errorf("the node still answers %+v after an isolation of %s", quote, query.MaxStaleness)
+		}
+	})
 }

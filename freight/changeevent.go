@@ -6,20 +6,26 @@ import (
 	"strings"
 )
 
-// eventVersion is the first byte of an encoded changeEvent.
-const eventVersion = 1
+// The first byte of an encoded changeEvent is eventVersion, or callerEventVersion if it ends with its caller.
+const eventVersion, callerEventVersion = 1, 2
 
 // changeEvent is a booking without its ID and Berths, and the index of the choice taken for each berth request.
 // Three replicas log and store each one, so it has a denser encoding than the booking's record.
 type changeEvent struct {
 	stored  StoredBooking
 	choices string
+	// caller is the name of a token, or empty.
+	caller string
 }
 
 func (e *changeEvent) AppendBinary(data []byte) ([]byte, error) {
 	var names entryCodec
 	booking := &e.stored.Booking
-	data = appendIndex(append(data, eventVersion, byte(e.stored.Status)), len(booking.Slots))
+	version := byte(eventVersion)
+	if e.caller != "" {
+		version = callerEventVersion
+	}
+	data = appendIndex(append(data, version, byte(e.stored.Status)), len(booking.Slots))
 	for _, slot := range booking.Slots {
 		data = names.appendEntry(data, slot.Site, slot.Voyage, slot.Count)
 	}
@@ -32,15 +38,20 @@ func (e *changeEvent) AppendBinary(data []byte) ([]byte, error) {
 	}
 	data = names.appendEntry(data, booking.Payment.Site, booking.Payment.Account, booking.Payment.Amount)
 	data = appendLifecycle(appendMetadata(data, booking.Metadata), &e.stored)
-	return appendString(data, e.choices), nil
+	data = appendString(data, e.choices)
+	if e.caller != "" {
+		data = appendString(data, e.caller)
+	}
+	return data, nil
 }
 
 func (e *changeEvent) UnmarshalBinary(data []byte) error {
 	var names entryCodec
 	names.decoded.Grow(4 * len(data))
 	d, booking := &decoder{data: string(data)}, &e.stored.Booking
-	if version := d.readByte(); version != eventVersion {
-		return newInvalidError("the change has version %d; this program reads version %d", version, eventVersion)
+	version := d.readByte()
+	if version != eventVersion && version != callerEventVersion {
+		return newInvalidError("the change has version %d; this program reads versions up to %d", version, callerEventVersion)
 	}
 	e.stored.Status = Status(d.readByte())
 	booking.Slots = makeList[SlotRequest](d, MaxSlotRequests)
@@ -61,6 +72,9 @@ func (e *changeEvent) UnmarshalBinary(data []byte) error {
 	booking.Metadata = d.readMetadata()
 	d.readLifecycle(&e.stored)
 	e.choices = d.readString()
+	if version == callerEventVersion {
+		e.caller = d.readString()
+	}
 	for index := range len(e.choices) {
 		if index >= len(booking.Berths) || int(e.choices[index]) >= len(booking.Berths[index].Choices) {
 			d.markFailed()

@@ -25,6 +25,8 @@ type Change struct {
 	Time      time.Time
 	// IndexInTransaction is 0 for the first change of each transaction.
 	IndexInTransaction int
+	// Caller is the name of the token whose request made the change. It is empty for an expiry by a timer, and without authentication.
+	Caller string
 }
 
 // ChangePage has the changes of whole transactions, in commit order. fencetx.FeedPage describes the other fields.
@@ -44,12 +46,13 @@ func (c *Client) ReadChanges(ctx context.Context, request fencetx.FeedRequest) (
 	changes, byteCount := make([]Change, 0, len(page.Changes)), 0
 	for transactionIndex, transaction := range page.Changes {
 		for index, event := range transaction.Events {
-			stored, err := DecodeEvent(event)
+			stored, caller, err := decodeEvent(event)
 			if err != nil {
 				return ChangePage{}, err
 			}
-			changes = append(changes, Change{StoredBooking: stored, Timestamp: transaction.Timestamp, Time: transaction.Time, IndexInTransaction: index})
-			byteCount += estimateChangeBytes(&stored)
+			changes = append(changes, Change{StoredBooking: stored, Timestamp: transaction.Timestamp, Time: transaction.Time, IndexInTransaction: index,
+				Caller: caller})
+			byteCount += estimateChangeBytes(&stored) + len(caller)
 		}
 		if byteCount > maxPageBytes && transactionIndex > 0 {
 			return ChangePage{Changes: changes[:len(changes)-len(transaction.Events)], Cursor: page.GetCursorAfter(transactionIndex - 1), HasMore: true}, nil
@@ -83,15 +86,20 @@ func estimateChangeBytes(stored *StoredBooking) int {
 
 // DecodeEvent decodes an event of ChangeTopic, for a consumer that reads it together with other topics.
 func DecodeEvent(event fencetx.Event) (StoredBooking, error) {
+	stored, _, err := decodeEvent(event)
+	return stored, err
+}
+
+func decodeEvent(event fencetx.Event) (_ StoredBooking, caller string, _ error) {
 	value, err := changeTopic.Decode(event)
 	if err != nil {
-		return StoredBooking{}, err
+		return StoredBooking{}, "", err
 	}
 	stored := value.stored
 	stored.Booking.ID, stored.Berths = event.Key, selectWindows(stored.Booking.Berths, value.choices)
-	return stored, nil
+	return stored, value.caller, nil
 }
 
 func emitChange(ctx context.Context, tx *fencetx.Tx, stored *StoredBooking, choices string) error {
-	return changeTopic.Emit(ctx, tx, stored.Booking.ID, changeEvent{stored: *stored, choices: choices})
+	return changeTopic.Emit(ctx, tx, stored.Booking.ID, changeEvent{stored: *stored, choices: choices, caller: fencetx.GetCaller(ctx).Name})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // ConflictTimeout is how long a Client retries a request that conflicts with another transaction. It
@@ -250,10 +251,17 @@ func runProcedure[In, Out any](ctx context.Context, c *Client, procedure *fencet
 // fencetx.WithIdempotent, under which the error that reports a repeat would stay an unknown outcome.
 func repeatWhileUnknown(ctx context.Context, request func() error) error {
 	err := request()
-	for errors.Is(err, fencetx.ErrOutcomeUnknown) && waitForRetry(ctx) {
-		switch next := request(); {
+	// Options.OnChange is an application's code.
+	var nodeLosses fencetx.NodeLossGuard
+	for errors.Is(err, fencetx.ErrOutcomeUnknown) && nodeLosses.CheckAttempt(err) == nil && waitForRetry(ctx) {
+		next := request()
+		switch final := nodeLosses.CheckAttempt(next); {
 		case next == nil || isRejection(next) || errors.Is(next, ErrIDReused):
 			return next
+		case final != nil:
+			failure := *txerror.Convert(final)
+			failure.Code = fencetx.CodeOutcomeUnknown
+			return &failure
 		case fencetx.GetRetryClass(next) == fencetx.RetryNever:
 			// The error is not recorded, so a paused node may still run the earlier attempt.
 			return fmt.Errorf("%w; a repeat failed with: %v", err, next)

@@ -23,7 +23,8 @@ func drawList[T any](t *rapid.T, maxLength int) []T {
 
 func drawBooking(t *rapid.T) Booking {
 	booking := Booking{ID: rapid.String().Draw(t, "id"), Slots: drawList[SlotRequest](t, 40),
-		Payment: rapid.Make[Payment]().Draw(t, "payment"), SkipLocked: rapid.Bool().Draw(t, "skipLocked")}
+		Payment: rapid.Make[Payment]().Draw(t, "payment"), SkipLocked: rapid.Bool().Draw(t, "skipLocked"),
+		NoWait: rapid.Bool().Draw(t, "noWait")}
 	for range rapid.IntRange(0, 4).Draw(t, "berthCount") {
 		booking.Berths = append(booking.Berths, BerthRequest{Choices: drawList[BerthWindow](t, MaxChoices)})
 	}
@@ -73,7 +74,7 @@ func TestBookingRecordRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := StoredBooking{Status: rapid.SampledFrom([]Status{StatusCommitted, StatusCancelled}).Draw(t, "status"), Booking: drawBooking(t)}
 		record := string(appendBookingRecord(nil, &expected))
-		expected.Booking.SkipLocked = false
+		expected.Booking.SkipLocked, expected.Booking.NoWait = false, false
 		if actual, err := decodeBookingRecord(expected.Booking.ID, record); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
 		}

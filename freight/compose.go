@@ -56,34 +56,36 @@ type Outcome struct {
 
 // composer implements the exported procedures.
 type composer struct {
+	options   Options
 	spellings spellingCache
 }
 
 func (c *composer) registerProcedures(registry *fencetx.Registry) {
-	BookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, booking Booking) (Outcome, error) {
+	registerEntry(registry, c.options, BookProcedure, func(ctx context.Context, tx *fencetx.Tx, booking Booking) (Outcome, error) {
 		return c.createBooking(ctx, tx, booking, 0)
 	})
-	ReserveProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, input Reservation) (Outcome, error) {
+	registerEntry(registry, c.options, ReserveProcedure, func(ctx context.Context, tx *fencetx.Tx, input Reservation) (Outcome, error) {
 		if err := validateTimeout(input.TimeoutMs); err != nil {
 			return Outcome{}, err
 		}
 		return c.createBooking(ctx, tx, input.Booking, time.Duration(input.TimeoutMs)*time.Millisecond)
 	})
-	AmendProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, input Amendment) (Outcome, error) {
+	registerEntry(registry, c.options, AmendProcedure, func(ctx context.Context, tx *fencetx.Tx, input Amendment) (Outcome, error) {
 		return c.runWithBooking(ctx, tx, input.Booking, func(booking Booking) (bookingState, error) {
 			return amendBooking(ctx, tx, amendRequest{id: input.ID, booking: booking})
 		})
 	})
-	AdjustProcedure.RegisterPublic(registry, c.applyAdjustment)
+	registerEntry(registry, c.options, AdjustProcedure, c.applyAdjustment)
 	c.registerTransition(registry, ConfirmProcedure, confirmBooking)
 	c.registerTransition(registry, CancelProcedure, newTransitionRoot(cancelAtShardProcedure))
-	GetBookingProcedure.RegisterPublic(registry, c.getBooking)
-	FindFreeWindowsProcedure.RegisterPublic(registry, c.findFreeWindows)
+	registerEntry(registry, c.options, GetBookingProcedure, c.getBooking)
+	registerEntry(registry, c.options, FindFreeWindowsProcedure, c.findFreeWindows)
+	registerEntry(registry, c.options, ListVoyagesProcedure, listVoyages)
 }
 
 func (c *composer) createBooking(ctx context.Context, tx *fencetx.Tx, booking Booking, timeout time.Duration) (Outcome, error) {
 	return c.runWithBooking(ctx, tx, booking, func(booking Booking) (bookingState, error) {
-		return runBooking(ctx, tx, &bookRequest{booking: booking, timeout: timeout, isComposed: true})
+		return changeHook{c.options.OnChange}.runBooking(ctx, tx, &bookRequest{booking: booking, timeout: timeout, isComposed: true})
 	})
 }
 
@@ -111,7 +113,7 @@ func (c *composer) applyAdjustment(ctx context.Context, tx *fencetx.Tx, input Ad
 }
 
 func (c *composer) registerTransition(registry *fencetx.Registry, exported *fencetx.Procedure[string, Outcome], run transitionRoot) {
-	exported.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, bookingID string) (Outcome, error) {
+	registerEntry(registry, c.options, exported, func(ctx context.Context, tx *fencetx.Tx, bookingID string) (Outcome, error) {
 		bookingID, err := c.newResolver(tx).resolveBookingID(ctx, bookingID)
 		if err != nil {
 			return Outcome{}, err

@@ -9,6 +9,13 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
+// addOptions is indexed by the kind of an Add.
+var addOptions = [...][]fencetx.LockOption{
+	operationAddRequired:       {fencetx.Required()},
+	operationAddNoWait:         {fencetx.NoWait()},
+	operationAddRequiredNoWait: {fencetx.Required(), fencetx.NoWait()},
+}
+
 // executeAtShard runs the operations that executeOperations cannot send as steps of their own.
 func executeAtShard(ctx context.Context, tx *fencetx.Tx, input operationList) (rawString, error) {
 	output := make([]byte, 0, 64)
@@ -57,8 +64,8 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 		return classifyError(outcome{number: quantity}, err)
 	case operationAdd:
 		return classifyError(outcome{}, tx.Add(ctx, op.key, op.number, 0, math.MaxInt64))
-	case operationAddRequired:
-		return classifyRequiredError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, fencetx.Required()))
+	case operationAddRequired, operationAddNoWait, operationAddRequiredNoWait:
+		return classifyCounterError(tx.Add(ctx, op.key, op.number, 0, math.MaxInt64, addOptions[op.kind]...))
 	case operationRelease:
 		choiceIndex, err := releaseWindow(ctx, tx, op)
 		return outcome{number: int64(choiceIndex)}, err
@@ -79,10 +86,8 @@ func executeOperation(ctx context.Context, tx *fencetx.Tx, op *operation) (outco
 // queueOperation adds op, whose kind is at most operationCheckBerth, to batch as a step that needs no procedure.
 func queueOperation(batch *fencetx.Batch, op *operation) {
 	switch op.kind {
-	case operationAdd:
-		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64)
-	case operationAddRequired:
-		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64, fencetx.Required())
+	case operationAdd, operationAddRequired, operationAddNoWait, operationAddRequiredNoWait:
+		batch.QueueAdd(op.key, op.number, 0, math.MaxInt64, addOptions[op.kind]...)
 	default:
 		batch.QueueGet(op.key)
 	}
@@ -107,24 +112,24 @@ func getStepOutcome(batch *fencetx.Batch, stepIndex int, kind operationKind) (ou
 	case operationReadCounter:
 		quantity, err := batch.GetCounter(stepIndex)
 		return classifyError(outcome{number: quantity}, err)
-	case operationAddRequired:
-		return classifyRequiredError(batch.GetError(stepIndex))
+	case operationAddRequired, operationAddNoWait, operationAddRequiredNoWait:
+		return classifyCounterError(batch.GetError(stepIndex))
 	default:
 		return classifyError(outcome{}, batch.GetError(stepIndex))
 	}
 }
 
-// classifyRequiredError is classifyError for an operationAddRequired.
-func classifyRequiredError(err error) (outcome, error) {
-	switch {
-	case !errors.Is(err, fencetx.ErrConflict):
+// classifyCounterError is classifyError for an Add whose conflict is the result of its step alone.
+func classifyCounterError(err error) (outcome, error) {
+	if !errors.Is(err, fencetx.ErrConflict) || errors.Is(err, fencetx.ErrWithdrawn) {
 		return classifyError(outcome{}, err)
-	case errors.Is(err, fencetx.ErrWithdrawn):
-		return outcome{status: outcomeWithdrawn}, nil
-	default:
-		conflict, _ := errors.AsType[*fencetx.Error](err)
-		return outcome{status: outcomeConflict, number: int64(conflict.RetryAfter), data: conflict.Message}, nil
 	}
+	conflict, _ := errors.AsType[*fencetx.Error](err)
+	result := outcome{status: outcomeConflict, number: int64(conflict.RetryAfter), data: conflict.Message}
+	if errors.Is(err, fencetx.ErrOversubscribed) {
+		result.status = outcomeOversubscribed
+	}
+	return result, nil
 }
 
 // classifyError returns success if err is nil, and turns the errors that are observations into outcomes.
@@ -136,6 +141,8 @@ func classifyError(success outcome, err error) (outcome, error) {
 		return outcome{status: outcomeAbsent}, nil
 	case errors.Is(err, fencetx.ErrOutOfBounds):
 		return outcome{status: outcomeRefused}, nil
+	case errors.Is(err, fencetx.ErrWithdrawn):
+		return outcome{status: outcomeWithdrawn}, nil
 	default:
 		return outcome{}, err
 	}

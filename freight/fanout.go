@@ -26,6 +26,9 @@ const (
 	operationAdd
 	// operationAddRequired is operationAdd under fencetx.Required.
 	operationAddRequired
+	// operationAddNoWait and operationAddRequiredNoWait are those two under fencetx.NoWait.
+	operationAddNoWait
+	operationAddRequiredNoWait
 	// operationCheckBerth is operationCheck with the berth's first open window in outcome.number.
 	operationCheckBerth
 	// operationClaim takes the first free window of the berth request at entryIndex of idInsert.booking.
@@ -67,6 +70,8 @@ const (
 	outcomeConflict
 	// outcomeWithdrawn follows the failure of another operation.
 	outcomeWithdrawn
+	// outcomeOversubscribed is outcomeConflict for fencetx.ErrOversubscribed.
+	outcomeOversubscribed
 	// outcomeUnknownSite comes from the caller's own node, before any operation is sent.
 	outcomeUnknownSite
 )
@@ -214,17 +219,21 @@ func (f *fanOut) queueSteps(tx *fencetx.Tx, operations []operation) (failedIndex
 // part of such a call, and ends its sequence.
 func (f *fanOut) queueShard(entries []uint64, needsProcedure bool) {
 	f.inputIndexes = f.inputIndexes[:0]
-	isSequenceOpen := false
+	// Leading refunds stay operations, which the node recognizes if their counter is scarce.
+	isSequenceOpen, hasOnlyRefunds := false, true
 	for _, entry := range entries {
 		op := &f.operations[int32(entry)]
 		added := step{operationIndex: int32(entry), kind: op.kind}
-		if isSequenceOpen {
+		hasOnlyRefunds = hasOnlyRefunds && op.kind == operationAdd && op.number > 0
+		isStep := op.kind == operationClaim || !needsProcedure || hasOnlyRefunds && len(entries) < fencetx.MaxSequenceLength
+		if isSequenceOpen && isStep {
 			f.batch.ContinueSequence()
 		}
 		switch {
 		case op.kind == operationClaim:
 			added.hasFallback = f.queueClaim(op)
-		case needsProcedure:
+		case !isStep:
+			isSequenceOpen = false
 			f.inputIndexes = append(f.inputIndexes, int32(entry))
 			if op.mayAccessOtherShards {
 				f.queuePendingCall()

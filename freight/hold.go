@@ -23,10 +23,14 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 		return Result{}, err
 	}
 	var result Result
+	var nodeLosses fencetx.NodeLossGuard
 	attempt := func(request bookRequest) (bookingState, error) {
 		for start := time.Now(); ; {
 			state, err := c.attemptHold(ctx, request, &result)
-			isConflictFinal := errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout
+			if final := nodeLosses.CheckAttempt(err); final != nil {
+				return state, final
+			}
+			isConflictFinal := errors.Is(err, fencetx.ErrOversubscribed) || errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout
 			if fencetx.GetRetryClass(err) == fencetx.RetryNever || errors.Is(err, fencetx.ErrOutcomeUnknown) || isConflictFinal ||
 				!waitForRetryAfter(ctx, txerror.Convert(err).RetryAfter) {
 				return state, err

@@ -19,12 +19,29 @@ var (
 // BookingQuery selects a page of the bookings that have a slot request for Voyage, or else of those that Account pays.
 type BookingQuery struct {
 	Voyage, Account Record
+	// Order is that of the booking IDs' bytes, which for IDs from fencetx.NewID is that of their creation.
+	Order fencetx.Order `json:",omitempty"`
+	// Statuses, unless empty, selects the bookings that have one of them.
+	Statuses StatusSet `json:",omitempty"`
 	// Limit bounds the page, and 0 means fencetx.DefaultPageLimit. Cursor is that of the previous page.
 	Limit  int
 	Cursor string
 }
 
-// BookingPage has bookings of any status, in an order that has no meaning and never changes.
+// StatusSet is a set of statuses. The zero value is empty.
+type StatusSet uint16
+
+// NewStatusSet returns the set of statuses.
+func NewStatusSet(statuses ...Status) (set StatusSet) {
+	for _, status := range statuses {
+		set |= 1 << min(status, 15)
+	}
+	return set
+}
+
+var storedStatuses = NewStatusSet(StatusCommitted, StatusCancelled, StatusReserved, StatusExpired)
+
+// BookingPage has bookings in the order of the query. With fencetx.OrderAny, that has no meaning and never changes.
 type BookingPage struct {
 	Bookings []StoredBooking
 	// Cursor is empty after the last page. Any page may have fewer bookings than its limit, or none.
@@ -46,6 +63,9 @@ func (q *BookingQuery) validateFields() error {
 	}
 	if err := validateLimit(q.Limit, MaxListedBookings); err != nil {
 		return err
+	}
+	if q.Order > fencetx.OrderDescending || q.Statuses&^storedStatuses != 0 {
+		return newInvalidError("order %d is unknown, or statuses has one other than committed, cancelled, reserved and expired", q.Order)
 	}
 	kind, record := q.getRecord()
 	return validateRecord(record.Site, kind.String(), record.ID)
@@ -95,12 +115,7 @@ func listBookings(ctx context.Context, tx *fencetx.Tx, query BookingQuery) (stri
 		return nil, err
 	}
 	kind, record := query.getRecord()
-	index := accountIndex
-	if kind == KindVoyage {
-		index = voyageIndex
-	}
-	term := appendString(appendString(nil, record.Site), record.ID)
-	page, err := index.Read(ctx, tx, fencetx.Lookup{Term: string(term), Limit: query.Limit, Cursor: query.Cursor})
+	page, err := readBookingPage(ctx, tx, &query)
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +129,25 @@ func listBookings(ctx context.Context, tx *fencetx.Tx, query BookingQuery) (stri
 	}
 	output, err := readChoices(ctx, tx, bookingIDs, records)
 	return append(append(output, bookingIDs...), page.Cursor), err
+}
+
+func readBookingPage(ctx context.Context, tx *fencetx.Tx, query *BookingQuery) (fencetx.Page, error) {
+	kind, record := query.getRecord()
+	index := voyageIndex
+	if kind == KindAccount {
+		if err := checkAccount(ctx, "account", record.Site, record.ID); err != nil {
+			return fencetx.Page{}, err
+		}
+		index = accountIndex
+	}
+	if p := getPartner(ctx); len(p) > 0 || query.Order != fencetx.OrderAny || query.Statuses != 0 {
+		return newOrderedListing(query, p).readPage(ctx, tx)
+	}
+	return index.Read(ctx, tx, fencetx.Lookup{Term: encodeTerm(*record), Limit: query.Limit, Cursor: query.Cursor})
+}
+
+func encodeTerm(record Record) string {
+	return string(appendString(appendString(nil, record.Site), record.ID))
 }
 
 func checkRecordExists(ctx context.Context, tx *fencetx.Tx, kind Kind, record Record) error {

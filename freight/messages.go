@@ -56,18 +56,44 @@ type bookRequest struct {
 }
 
 func (r bookRequest) AppendBinary(data []byte) ([]byte, error) {
-	data = appendBool(data, r.booking.SkipLocked)
+	data = appendOptions(data, &r.booking)
 	data = binary.AppendVarint(data, int64(r.timeout))
 	return appendString(appendContent(appendString(data, r.booking.ID), &r.booking), r.rejection), nil
 }
 
 func (r *bookRequest) UnmarshalBinary(data []byte) error {
 	d := decoder{data: string(data)}
-	r.booking.SkipLocked = d.readBool()
+	d.readOptions(&r.booking)
 	r.timeout, r.booking.ID = time.Duration(d.readInt()), d.readString()
 	d.readContent(&r.booking)
 	r.rejection = d.readString()
 	return d.finishDecoding("booking")
+}
+
+// The bits of a booking's encoded options.
+const (
+	optionSkipLocked byte = 1 << iota
+	optionNoWait
+)
+
+// appendOptions appends the fields of booking that are neither its ID nor its content.
+func appendOptions(data []byte, booking *Booking) []byte {
+	var options byte
+	if booking.SkipLocked {
+		options |= optionSkipLocked
+	}
+	if booking.NoWait {
+		options |= optionNoWait
+	}
+	return append(data, options)
+}
+
+func (d *decoder) readOptions(booking *Booking) {
+	options := d.readByte()
+	if options&^(optionSkipLocked|optionNoWait) != 0 {
+		d.markFailed()
+	}
+	booking.SkipLocked, booking.NoWait = options&optionSkipLocked != 0, options&optionNoWait != 0
 }
 
 // bookingState is the answer to a request that has a booking.
@@ -104,13 +130,15 @@ type amendRequest struct {
 }
 
 func (r amendRequest) AppendBinary(data []byte) ([]byte, error) {
-	data = appendBool(appendString(data, r.id), r.booking.SkipLocked)
+	data = appendOptions(appendString(data, r.id), &r.booking)
 	return appendContent(appendString(data, r.booking.ID), &r.booking), nil
 }
 
 func (r *amendRequest) UnmarshalBinary(data []byte) error {
 	d := decoder{data: string(data)}
-	r.id, r.booking.SkipLocked, r.booking.ID = d.readString(), d.readBool(), d.readString()
+	r.id = d.readString()
+	d.readOptions(&r.booking)
+	r.booking.ID = d.readString()
 	d.readContent(&r.booking)
 	return d.finishDecoding("amendment")
 }

@@ -36,35 +36,45 @@ var (
 )
 
 // Register adds the freight procedures to registry. Their names start with "freight.". It reserves the
-// freight records, so that a client can change them only through the procedures.
-func Register(registry *fencetx.Registry) {
+// freight records, so that a client can change them only through the procedures. It takes at most one Options.
+func Register(registry *fencetx.Registry, optional ...Options) {
+	var options Options
+	if len(optional) > 1 {
+		panic("freight: Register takes at most one Options")
+	} else if len(optional) == 1 {
+		options = optional[0]
+	}
+	hook := changeHook{options.OnChange}
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
 		adjustmentPrefix, amendmentPrefix)
+	registry.ReplicateCounters(voyagePrefix)
 	changeTopic.Register(registry, fencetx.TopicAccess{CanRead: true})
+	changeTopic.RegisterFilter(registry, newChangeFilter)
+	registry.RegisterAttribute(AccountAttribute, checkAccountAttribute)
 	voyageIndex.Register(registry, bookingPrefix, extractVoyages)
 	accountIndex.Register(registry, bookingPrefix, extractAccount)
-	bookProcedure.RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
-		return runBooking(ctx, tx, &request)
+	registerEntry(registry, options, bookProcedure, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
+		return hook.runBooking(ctx, tx, &request)
 	})
-	inspectProcedure.RegisterPublic(registry, inspectBooking)
-	readProcedure.RegisterPublic(registry, readBookings)
-	listProcedure.RegisterPublic(registry, listBookings)
-	cancelProcedure.RegisterPublic(registry, newTransitionRoot(cancelAtShardProcedure))
-	confirmProcedure.RegisterPublic(registry, confirmBooking)
-	amendProcedure.RegisterPublic(registry, amendBooking)
-	readStateProcedure.RegisterPublic(registry, readBookingState)
-	quoteProcedure.RegisterPublic(registry, readQuote)
-	adjustProcedure.RegisterPublic(registry, adjustInventory)
-	loadProcedure.RegisterPublic(registry, loadInventory)
-	findSpellingsProcedure.RegisterPublic(registry, findSpellings)
+	registerEntry(registry, options, inspectProcedure, inspectBooking)
+	registerEntry(registry, options, readProcedure, readBookings)
+	registerEntry(registry, options, listProcedure, listBookings)
+	registerEntry(registry, options, cancelProcedure, newTransitionRoot(cancelAtShardProcedure))
+	registerEntry(registry, options, confirmProcedure, confirmBooking)
+	registerEntry(registry, options, amendProcedure, amendBooking)
+	registerEntry(registry, options, readStateProcedure, readBookingState)
+	registerEntry(registry, options, quoteProcedure, readQuote)
+	registerEntry(registry, options, adjustProcedure, adjustInventory)
+	registerEntry(registry, options, loadProcedure, loadInventory)
+	registerEntry(registry, options, findSpellingsProcedure, findSpellings)
 	executeProcedure.Register(registry, executeAtShard)
 	claimProcedure.Register(registry, claimWindow)
-	cancelAtShardProcedure.Register(registry, cancelAtShard)
-	amendAtShardProcedure.Register(registry, amendAtShard)
-	confirmAtShardProcedure.Register(registry, confirmAtShard)
-	expireAtShardProcedure.Register(registry, expireAtShard)
+	cancelAtShardProcedure.Register(registry, hook.wrapTransition(cancelAtShard))
+	amendAtShardProcedure.Register(registry, hook.wrapAmendment(amendAtShard))
+	confirmAtShardProcedure.Register(registry, hook.wrapTransition(confirmAtShard))
+	expireAtShardProcedure.Register(registry, hook.wrapTransition(expireAtShard))
 	expireProcedure.Register(registry, newTransitionRoot(expireAtShardProcedure))
 	refundProcedure.Register(registry, applyDeferredRefund)
 	registerRetention(registry)
-	(&composer{}).registerProcedures(registry)
+	(&composer{options: options}).registerProcedures(registry)
 }

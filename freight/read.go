@@ -15,11 +15,10 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 	if err := validateBookingIDs(bookingIDs); err != nil {
 		return nil, err
 	}
-	reads := make([]operation, len(bookingIDs))
-	for index, bookingID := range bookingIDs {
-		reads[index] = operation{kind: operationRead, key: GetBookingKey(bookingID)}
+	records, err := readValues(ctx, tx, planBookingReads(bookingIDs))
+	if err == nil {
+		err = hideForeignRecords(ctx, bookingIDs, records)
 	}
-	records, err := readValues(ctx, tx, reads)
 	if err == nil {
 		err = markExpiredIDs(ctx, tx, bookingIDs, records)
 	}
@@ -27,6 +26,14 @@ func readBookings(ctx context.Context, tx *fencetx.Tx, bookingIDs stringList) (s
 		return nil, err
 	}
 	return readChoices(ctx, tx, bookingIDs, records)
+}
+
+func planBookingReads(bookingIDs []string) []operation {
+	reads := make([]operation, len(bookingIDs))
+	for index, bookingID := range bookingIDs {
+		reads[index] = operation{kind: operationRead, key: GetBookingKey(bookingID)}
+	}
+	return reads
 }
 
 // readChoices completes readBookings for the given records.
@@ -91,6 +98,9 @@ func readQuote(ctx context.Context, tx *fencetx.Tx, request quoteRequest) (quote
 	if err := query.validateFields(); err != nil {
 		return quoteResponse{}, err
 	}
+	if err := checkAccounts(ctx, query.Accounts); err != nil {
+		return quoteResponse{}, err
+	}
 	plan := quotePlanPool.Get().(*quotePlan)
 	defer quotePlanPool.Put(plan)
 	reads := planQuote(query, plan.reads)
@@ -119,7 +129,7 @@ func readQuote(ctx context.Context, tx *fencetx.Tx, request quoteRequest) (quote
 			quote.Accounts[read.entryIndex] = result.number
 		}
 	}
-	return quote, nil
+	return quote, hideForeignHolders(ctx, tx, quote.Berths)
 }
 
 // planQuote reuses the memory of buffer.

@@ -20,7 +20,8 @@ const (
 	recordVersion = 1
 	// extendedRecordVersion is the first byte of any other booking.
 	extendedRecordVersion = 2
-	// tombstoneVersion is the first byte of an archived booking. Its status and the start of its first content's digest follow.
+	// tombstoneVersion is the first byte of an archived booking. Its status, the start of its first content's digest
+	// and, from cluster version 9, the result of computeOwnerDigest follow.
 	tombstoneVersion     = 3
 	tombstoneDigestBytes = 14
 	// expiredRecord stands for an absent record below the floor in the output of readBookings. It is never stored.
@@ -77,7 +78,8 @@ func encodeRejection(booking *Booking, reason string) []byte {
 }
 
 func encodeTombstone(stored *StoredBooking) []byte {
-	return append([]byte{tombstoneVersion, byte(stored.Status)}, stored.getOriginalDigest()[:tombstoneDigestBytes]...)
+	owner := computeOwnerDigest(Record{Site: stored.Booking.Payment.Site, ID: stored.Booking.Payment.Account})
+	return append([]byte{tombstoneVersion, byte(stored.Status)}, stored.getOriginalDigest()[:tombstoneDigestBytes]+owner...)
 }
 
 func isTombstone(record []byte) bool { return len(record) > 0 && record[0] == tombstoneVersion }
@@ -96,7 +98,10 @@ func decodeBookingRecord(bookingID, record string) (StoredBooking, error) {
 	if version == tombstoneVersion {
 		status := Status(d.readByte())
 		stored := StoredBooking{Status: status, Booking: Booking{ID: bookingID}, IsArchived: true, originalDigest: d.data}
-		d.data, d.isFailed = "", len(d.data) != tombstoneDigestBytes && record != expiredRecord
+		if len(d.data) == tombstoneDigestBytes+ownerDigestBytes {
+			stored.originalDigest, stored.ownerDigest = d.data[:tombstoneDigestBytes], d.data[tombstoneDigestBytes:]
+		}
+		d.data, d.isFailed = "", len(stored.originalDigest) != tombstoneDigestBytes && record != expiredRecord
 		if status != StatusAbsent && !status.isStored() {
 			d.markFailed()
 		}
@@ -152,6 +157,9 @@ func lockBooking(ctx context.Context, tx *fencetx.Tx, bookingID string) (StoredB
 		return StoredBooking{}, err
 	}
 	stored, err := decodeBookingRecord(bookingID, string(record))
+	if err == nil {
+		err = checkOwner(ctx, tx, &stored)
+	}
 	if err == nil && stored.Status == StatusAbsent {
 		err = newBookingNotFoundError(bookingID)
 	}

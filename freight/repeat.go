@@ -21,7 +21,10 @@ func (p *bookingPlan) answerRepeat(outcomes []outcome, callErr error) error {
 	state, isKnown := bookingState{status: stored.Status}, !stored.hasWindows()
 	// A claim does not stop at the booking's own window if archiving has freed that.
 	hasClosedChoice := len(listClosedChoices(&p.id.booking, p.operations, outcomes)) > 0
-	if stored.hasWindows() && callErr == nil && len(p.operations) > 0 && !hasClosedChoice {
+	hasUncheckedChoice := slices.ContainsFunc(outcomes, func(result outcome) bool {
+		return result.status == outcomeWithdrawn && p.operations[result.index].kind == operationCheckBerth
+	})
+	if stored.hasWindows() && callErr == nil && len(p.operations) > 0 && !hasClosedChoice && !hasUncheckedChoice {
 		state.choices, isKnown = p.findHeldChoices(outcomes)
 	}
 	if err != nil || !isKnown || !stored.isPlain() {

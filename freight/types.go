@@ -23,6 +23,9 @@ type Booking struct {
 	// SkipLocked treats a window under a hold as taken, where it would otherwise be a conflict.
 	// It is not part of the content that a repeat must match.
 	SkipLocked bool `json:"skipLocked,omitempty"`
+	// NoWait returns fencetx.ErrOversubscribed at once, where the booking would wait for other transactions to decide
+	// whether a voyage or the account suffices. It is not part of the content that a repeat must match.
+	NoWait bool `json:"noWait,omitempty"`
 }
 
 // SlotRequest reserves Count slots on a voyage.
@@ -153,6 +156,8 @@ type StoredBooking struct {
 
 	// originalDigest is that of the ID's first request. It is empty if Booking still has that content.
 	originalDigest string
+	// ownerDigest stands for the paying account of an archived booking.
+	ownerDigest string
 }
 
 // EndedHold describes a hold that KeepAlive did not renew.
@@ -186,7 +191,8 @@ type Query struct {
 type Quote struct {
 	// Voyages has the free slots of each voyage.
 	Voyages []int64
-	// Berths has the ID of the booking that holds each window, or "" for a free window.
+	// Berths has the ID of the booking that holds each window, or "" for a free window. A partner gets
+	// HiddenBookingID for another's booking.
 	Berths []string
 	// Accounts has the balance of each account.
 	Accounts  []int64

@@ -1,6 +1,6 @@
 # Journal
 
-An entry's figures describe the commit at which it was written; [the manual](../README.md#manual) describes the present.
+An entry's figures describe the commit at which it was written; [the manual](../docs/README.md) describes the present.
 Start with the [survey of orphan elimination](orphan-elimination-survey.md).
 
 ## Decisions
@@ -11,6 +11,8 @@ the choice.
 - [Admission control](admission.md)
 - [One refusal for an unquoted digit group](ambiguous-quantities.md)
 - [An application's own procedures](application-procedures.md)
+- [Encrypted backups in object storage](backups-in-object-storage.md)
+- [Balancing by measured load](balancing.md)
 - [The baseline](baseline.md)
 - [When to send, propose and sync](batching.md)
 - [The benchmark's generator, ledger and scenario measurements](benchmark-generator.md)
@@ -18,6 +20,7 @@ the choice.
 - [Bounded work](bounded-work.md)
 - [Reuse of frame and entry buffers](buffer-reuse.md)
 - [Bulk data on slow links](bulk-data.md)
+- [Hooks and ordered listings](business-rules.md)
 - [The cost of a call](call-path.md)
 - [Caveats of the manual](caveats.md)
 - [Change feed](change-feed.md)
@@ -25,11 +28,14 @@ the choice.
 - [A child's outcome](child-outcome.md)
 - [Client authentication](client-authentication.md)
 - [One rule for a client's errors](client-error-rule.md)
+- [Tokens in the cluster, partners and the audit log](cluster-tokens.md)
 - [Cluster version](cluster-version.md)
 - [Recovery of a replica whose disk may be old (F10)](consensus-recovery.md)
 - [Checkpoints, log retention and snapshots](consensus-snapshots.md)
 - [Elections, heartbeats and messages per entry](consensus-timers.md)
+- [Continuous backup](continuous-backup.md)
 - [CPU per booking](cpu-per-booking.md)
+- [A request that crashes its node](crashing-requests.md)
 - [Damage and repair](damage-and-repair.md)
 - [Data growth, and cost by the state of a record](data-growth.md)
 - [Network delay and the cleanup bound](delay-and-clocks.md)
@@ -44,11 +50,14 @@ the choice.
 - [Only a command creates a cluster](explicit-bootstrap.md)
 - [What a failover costs beyond its election](failover-cost.md)
 - [Failures beside `uneven` at 60,000 a second](failures-at-peak.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Final answers and skipped locks](final-answers.md)
 - [Range locks, affinities and indexes](finding.md)
+- [The first runs on 1,000 machines](first-runs-on-1000-machines.md)
 - [The first success](first-success.md)
 - [Flow control for each destination](flow-control.md)
 - [Placement and failover changes on forty machines](forty-machines-with-placement.md)
+- [Starting thousands of nodes without a link for each pair](forwarded-evidence.md)
 - [A booking in one wide-area round](freight-booking.md)
 - [Composition and amendments](freight-composition.md)
 - [Fresh snapshots](fresh-snapshots.md)
@@ -58,23 +67,39 @@ the choice.
 - [Membership in each group's own log](group-membership.md)
 - [A port for gRPC](grpc-port.md)
 - [The gRPC port's own transport](grpc-transport.md)
+- [A renewed hold at an overloaded shard](holds-in-overload.md)
+- [Hop batches](hop-batches.md)
+- [What an idle node costs](idle-cost.md)
 - [A key's digest that cannot decide](inconclusive-key-digests.md)
+- [An independent check of suspensions, absences and partners](independent-check-of-absences-and-partners.md)
+- [An independent check of balancing, late refunds and the fixes of absences](independent-check-of-balancing.md)
+- [An independent check of the continuous backup](independent-check-of-continuous-backup.md)
 - [An independent check of the changes to failovers](independent-check-of-failover-changes.md)
 - [An independent check of generations and of the clients' error rule](independent-check-of-generations.md)
+- [An independent check of local quotes](independent-check-of-local-quotes.md)
+- [An independent check of changed tests, the benchmark's verdicts and the detection of losses](independent-check-of-loss-detection.md)
+- [An independent check of splits, probes and hop batches](independent-check-of-splits-and-probes.md)
+- [An independent check of the release](independent-check-of-the-release.md)
 - [Independent check](independent-check.md)
 - [Queued effects, assertions and poison](invariants.md)
+- [Overloaded relays must be able to catch up](late-paths.md)
 - [Late and unannounced work of a client](late-work-of-a-client.md)
 - [Placing leaders and transactions by measured lateness](leader-placement.md)
 - [The Go library and its client](library-api.md)
+- [What the code assumes about Raft, Pebble and the operating system](library-assumptions.md)
 - [Instruments for slow machines, failures and large clusters](load-instruments.md)
 - [Lock slots](lock-slots.md)
 - [What degrades in a long run](long-runs.md)
 - [Loss beyond the promise](loss-beyond-the-promise.md)
+- [A lost node returns with a lost topology change](lost-topology-changes.md)
+- [A manual for newcomers: groups of pages, and guides of half the size](manual-structure.md)
+- [Marks in the log](marks-in-the-log.md)
 - [Measuring tails, uneven traffic and slow machines](measuring-tails.md)
 - [Message descriptors, the shard map and peer selection](message-descriptors.md)
 - [The runtime's monitor thread](monitor-thread.md)
 - [Mutants beside their tests, compiled once](mutants-compiled-once.md)
 - [Do the hazard tests detect anything?](mutation-run.md)
+- [Nested calls through relays](nested-calls-through-relays.md)
 - [Node runtime](node-runtime.md)
 - [Observability](observability.md)
 - [Forced recovery as an offline plan](offline-recovery.md)
@@ -82,22 +107,34 @@ the choice.
 - [Ordered incarnations](ordered-incarnations.md)
 - [Survey: the orphan elimination family, and how deadlines and abort knowledge travel](orphan-elimination-survey.md)
 - [Orphans at full counts](orphans-at-scale.md)
+- [Ownership of records, and old shard maps](ownership.md)
+- [Package structure](package-structure.md)
+- [Telling pauses from load](pauses-and-load.md)
 - [Limits and failures of the process](process-limits.md)
+- [A node uses one processor while that is enough](processor-count.md)
 - [Where the implementation restates the starting rules](protocol-restatements.md)
 - [The latency of a hot quote](quote-latency.md)
 - [Random nested programs](random-programs.md)
+- [Relays that change at run time](relay-planning.md)
 - [Relays against direct connections](relaying.md)
 - [The cost of the fixes since 4d098ff](release-comparison.md)
+- [The release on forty machines](release-runs-on-forty-machines.md)
+- [Runs of the release on one machine](release-runs-on-one-machine.md)
 - [Reliable tests](reliable-tests.md)
 - [A second JSON parse, and the keys that miss the cache](remaining-booking-costs.md)
 - [Renewals go before new work](renewals-before-new-work.md)
+- [Quotes from a copy at their node](replicated-counters.md)
 - [Reported gaps](reported-gaps.md)
 - [A renewed hold survives an election](reserved-terms.md)
+- [Restarts beside a dead node](restarts-beside-a-dead-node.md)
 - [Restored checks](restored-checks.md)
 - [Retention and incremental backups](retention.md)
 - [Clients, ports and roots](root-path.md)
+- [Relays and hop batches on separate machines](runs-on-many-machines.md)
+- [Which runtime tricks repeat their gain](runtime-tricks.md)
 - [Scaling to 1,000 machines](scaling.md)
 - [Prefix scans, backup and restore](scan-and-backup.md)
+- [Probes and intakes for sold-out records](scarce-counter-probes.md)
 - [Scarce counters](scarce-counters.md)
 - [Second independent check](second-independent-check.md)
 - [Throughput on separate machines](separate-machines.md)
@@ -106,11 +143,14 @@ the choice.
 - [A handover that fails no call](shard-handover.md)
 - [Conflicts among siblings, and starving writers](sibling-conflicts.md)
 - [Simulator findings](simulator-findings.md)
+- [The simulator's sweep of the release](simulator-sweep-of-the-release.md)
 - [Slow connections, and the HTTP/2 gate without a hook](slow-connections-and-http2-gate.md)
 - [Slow machines, busy sites and cut links](slow-machines.md)
+- [The slowest request of a site's outage](slowest-request-of-an-outage.md)
 - [The cost of snapshot reads and decoding](snapshot-read-cost.md)
 - [A minimum for the snapshot window](snapshot-window.md)
 - [Few coordinators, and paths that the source selects](source-selected-paths.md)
+- [Splitting a shard beside open holds](splits.md)
 - [Store work](store-work.md)
 - [Third independent check](third-independent-check.md)
 - [Page faults, wake-ups and the shard executor](thread-wake-ups.md)
@@ -130,7 +170,7 @@ the choice.
 ## Bugs
 
 One entry for each bug or suspected bug: how it showed, its cause, its fix and its test. The open ones are the
-[known issues](../docs/known-issues.md).
+[known issues](../docs/reference/known-issues.md).
 
 - [Writes of a failed child commit](bug-01-unswept-write-commits.md)
 - [A failed child's Insert loses its read of absence](bug-02-undone-insert.md)

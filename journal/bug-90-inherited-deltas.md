@@ -20,6 +20,8 @@ and against each `Add` of its parent, separately. A third `Add` may then wait fo
 **A failed attempt.** Protecting the child against only their sum removed that wait, and passed 3,000 runs of the model. It is unsafe: a shard applies settlements in the order of their paths, so a refund can
 seem to precede a take that really precedes it. `TestLaterRefundHidesBoundOfSibling` shows another transaction taking that unit. A fix needs the order of settlement, which no message has.
 
+The order alone does not suffice, by reasoning. A running child needs the extremes of the sums since its own grant, and a node has one margin for all its descendants.
+
 The model's check could see that, but its generator almost never drew it. `TestEscrowNetsSettledSiblings` gives the same model one tree on one counter, and after each step tries the largest
 deltas that another transaction could commit. It fails within 100 trees on that netting, which is the mutant `escrow-nets-settled-siblings`.
 Its only failure on the real table was the model's: it applied the bounds of inherited `Add`s in the order of their grants, which need not be a serial order.

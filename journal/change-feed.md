@@ -64,3 +64,24 @@ learn of the site from a cluster file can commit with clocks below a reader's cu
 - An executor's copy of the clock lost the wall clock in each step without input, so over 1% of the commit times were in 1970. No test looked at them
   closely enough; the benchmark's lag of a day showed it. The simulator now checks them.
 - The simulator's check assumed that nothing commits after its last read. A root that an outage has isolated can.
+
+## Speed of consumers
+
+These figures are from one 32-core AMD EPYC virtual machine, and an encoding of freight events that was 2.4 times as large. With 40 sites at 10 to 80 ms and 58,000 commits a
+second, one Go consumer had a lag of 209 ms at the median, 285 ms at p99 and at most 353 ms. Events cost `mix` about 2.5% of its CPU, which is within the
+[noise of those runs](#cost). In the current encoding they add 5% to the bytes between nodes.
+
+| one consumer of a backlog, 3 sites | page of one change | changes a second in full pages |
+| --- | --- | --- |
+| Go | 1.5 ms | 171,000 |
+| gRPC | 1.2 ms | 62,000 |
+| HTTP/JSON | 1.3 ms | 12,000 |
+| TypeScript, on a busy machine | 8 ms | 11,500 |
+| `fencetx changes`, on a busy machine | 0.12 s for the process | 31,000; 7,100 with `--json` |
+
+The first three rows have bookings of 20 slots. The last two read the bookings of a 3-site `plain` run from the store, after a restart. Each figure is one run.
+
+```sh
+fencetx bench --scenario plain --rate 60000 --warm-up 5s --duration 20s --feed-consumers 1
+go test ./freight/freightservice -run '^$' -bench ReadChanges
+```

@@ -74,4 +74,5 @@ on one quiet machine with 32 cores, in three alternating runs of 240,747 booking
 
 - The slowest request of an outage takes over 1 s.
 - `congestion` refuses a ninth of the run's bookings. The catch-up and the bookings share one link, so only fewer bytes can help, for example a catch-up from the other follower.
+- In simulated time, with links of 1.3 times the usual traffic, goodput stays at about 60% for 8 to 12 s after an outage of 10 s (`go test -v ./test/overload -run GoodputRecoversUnderLoad`).
 - Near capacity, a silent site leaves more bookings late than a killed one. With `SLOW -rate 2100 -duration 7s`, 90% were timely 0.75 s after a kill, and not within the run after a pause. The cause is unknown.

@@ -41,7 +41,7 @@ fall from 287 to 241 ms to carry over. Three causes show in the reports and logs
    site. Probably neither follower was better. Only the move of a replica would help then, and that is not built.
 3. **Handovers can go to a bad machine.** That shard then went to site 26. Earlier, the late node had itself been elected in a group of site 26.
 
-So the next steps are the scheduling of sold-out records, and replicas that leave their three machines.
+So the next steps are the scheduling of sold-out records, and replicas that leave their three machines. [Later runs](runs-on-many-machines.md) did not confirm the first cause.
 
 ## Earlier figures of 412e638
 

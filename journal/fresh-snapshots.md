@@ -3,7 +3,7 @@
 ## Problem
 
 A snapshot took its node's clock as its timestamp. A commit that another node had acknowledged could be above that reading: by a network delay on a healthy
-cluster, and by the length of a pause after one. [Rule N1](../docs/protocol.md#n1-fresh-snapshots) is the result.
+cluster, and by the length of a pause after one. [Rule N1](../docs/internals/protocol.md#n1-fresh-snapshots) is the result.
 
 ## Options
 

@@ -42,7 +42,7 @@ A vote's mark reaches the coordinator's leading *node*, but not its *log*. So th
 | The shard's leader is cut off only from its third replica | The shard reports the loss. |
 | Empty disks instead of old ones, then a forced recovery | The shard reports a gap that contains the commit. |
 
-No fix was built, because a change of the protocol needs a model and a check of its own. The options were judged by argument alone:
+[Marks in the log](marks-in-the-log.md) has since fixed it. At the time no fix was built, because a change of the protocol needs a model and a check of its own. The options were judged by argument alone:
 
 | fix | verdict |
 | --- | --- |

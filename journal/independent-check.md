@@ -4,7 +4,7 @@
 
 The promises had been checked by the simulator, which leaves out the transport, the files, Pebble, the client and the freight application, and by a
 comparison of final states, which ignores what quotes and orphans saw. The checker was written apart from the engine and imports none of it.
-[docs/promises.md](../docs/promises.md) has the method and the current figures.
+[docs/promises.md](../docs/reference/promises.md) has the method and the current figures.
 
 ## Result
 
@@ -127,3 +127,29 @@ No run had a violation.
   removed as well, one power loss of all nodes lost acknowledged bookings, and the checker reported it.
 - **40 sites on 20 machines,** at commit ed39fae, with the unmodified log and parallel executors: 415,455 commits and 114,766 views had no violation. The faults were
   a power loss of 2 nodes and one of 32, a partition of 4 and a pause of 2.
+
+## Runs before cluster version 4
+
+These runs precede the release with cluster version 4. None reported a violation, so they missed the bugs that were found since. Each had 6 sites of one node.
+
+| run | variant | faults | commits (without timestamp) | quotes | rejections | views (in failed transactions) | refused operations | lock tests (in doubt) | longest orphan |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One machine | `hybrid` | 35 | 29,778 (45) | 45,127 | 2,357 | 157,697 (42,929) | 4,627 | 835 (2) | 0.28 s |
+| | `eager` | 38 | 32,368 (48) | 51,398 | 2,422 | 164,194 (40,488) | 4,978 | 871 (0) | 1.54 s |
+| | `lazy` | 37 | 31,090 (38) | 47,827 | 2,337 | 159,367 (39,362) | 4,815 | no bound | 0.17 s |
+| Separate machines | `hybrid` | 8 | 157,210 (90) | 274,810 | 6,619 | 282,314 (60,706) | 7,902 | 3,163 (0) | |
+
+- **One machine:** `test/faults/run 2m` at commit c922f49 on a shared 32-core AMD EPYC virtual machine. Of its views, 175 were of activities that ran after their
+  root had ended, and 8 windows were unchecked. Its service test, at c56acb6, ran 3,661 rounds under 44 faults.
+- **Separate machines,** at c922f49: six 2-core AMD EPYC virtual machines, with `bench --url URL --scenario faults --faults none --rate 600 --duration 230s` on a seventh.
+  All nodes lost power seven times, and one stayed off for 108 s, so that it was replaced. No file was then taken for damaged.
+- **Forty machines,** at bb82249: all lost power twice during `mix` at 40,000 a second, and the final state agreed with every acknowledged booking.
+- The power loss drops unsynced writes but keeps direct I/O, so it tests the store more strictly than the log.
+  The previous section has runs of 0.1.0 with a buffered log, with wrong wall clocks, and on 40 sites.
+- The checker takes 27 to 33 s for a million operations of 40-site `mix` on 4 cores, and 100 s on one. With the history's generator, it needs 4 GB:
+  `go test ./internal/verify -run '^$' -bench Million -benchtime 1x`.
+
+An [application outside the repository](third-independent-check.md) combined the feed, `CallFirst`, ranges, timers, archives and restores under faults, with a checker of its own.
+Its eight runs had no loss and no wrong view.
+
+Fault runs miss narrow races: a one-minute run caught three of six removed safety clauses. The [scripted hazards](../docs/internals/hazards.md) cover those races.

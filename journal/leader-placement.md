@@ -8,7 +8,7 @@ four times the neighbours' delay for 700 ms. A machine that pauses for 5 to 80 m
 ## Design
 
 Each node reports one more number, its lateness over about 12 s. Package `placement` makes every decision to move a shard: for lateness, for a gross fault and for overload.
-The detector stays as its fast input, because an average over seconds cannot leave a fault in one. [The manual](../docs/slow-machines.md#late-machines) has the rules.
+The detector stays as its fast input, because an average over seconds cannot leave a fault in one. [The manual](../docs/operations/slow-machines.md#late-machines) has the rules.
 
 | Question | Option | Decision |
 | --- | --- | --- |

@@ -7,7 +7,7 @@ compressing them 1.6, checkpoints 3.1, and Raft and smaller parts the rest. One 
 
 ## Decision
 
-A lock that is certain to be granted is a [slot](../docs/architecture.md#lock-slots). Everything unusual first promotes its transaction, so waits, failures,
+A lock that is certain to be granted is a [slot](../docs/internals/protocol.md#lock-slots). Everything unusual first promotes its transaction, so waits, failures,
 expiry and revocation still exist once, in the lock table.
 
 | question | choice | rejected |

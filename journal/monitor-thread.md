@@ -43,7 +43,7 @@ So most of what looked like a cold start was this. A busy machine gains less CPU
 
 ## Consequences
 
-- A write that extends a file completes within `io_submit`, so a new segment first gets its size, as a hole. That starts with the first rotation, so a lightly loaded node is unchanged.
+- A write that extends a file completes within `io_submit`, so a new segment first gets its size, as a hole. That started with the first rotation, and now [starts sooner](idle-cost.md#changes).
 - A kernel must refuse an undefined write flag before the log trusts it with `RWF_DSYNC`. Otherwise, and whenever a request is refused, the log uses `fdatasync`.
 - The crash tests observe `vfs.File`, so they do not reach this path.
 - Any other system call that blocks now keeps its processor for up to 20 ms.

@@ -25,7 +25,7 @@ Bytes are the kernel's counters of the loopback interface and the disk over 12 s
 | Steal time, s | 10, 3, 26 | 6, 24, 21 | |
 
 Each CPU median lies within the range of 4d098ff, so these runs show neither a cost nor a gain. The offered rate fixes the goodput; the peaks of the two commits were not compared.
-Quotes now reach the limit of 250 ms first. They alone missed it in one of these runs, and at 46,000 and 51,500 a second ([performance](../docs/performance.md)).
+Quotes now reach the limit of 250 ms first. They alone missed it in one of these runs, and at 46,000 and 51,500 a second ([performance](../docs/reference/performance.md)).
 
 ## Before the work on speed
 

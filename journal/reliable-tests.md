@@ -74,3 +74,27 @@ One run failed six tests of the root package and test/format with timeouts, whil
 443 s and 562 s, so the machine was slow for tests in simulated time too. Its host withheld about a fifth of the CPU time just afterwards; we have no figure for the run itself.
 Those two packages now have their race run in the stage of the deterministic ones, the race stage runs four packages at once instead of five, and `TestCommitGuardKeepsFailuresConsecutive` runs alone again.
 No test's limit, workload or assertion has changed.
+
+## The race detector on a virtual machine
+
+One run of `.ci/run` took 69 minutes on a busy host, and its first test stage took 21 minutes on ours. We had blamed the host alone. But three test processes with the race detector
+spent much of their time in the kernel, and the machine had counted 62 million TLB shootdowns. The detector remaps its shadow memory when it runs out of slots for goroutines, and each
+remapping waits for every virtual processor that the process uses, also for those that the host has preempted.
+
+| `-race -short`, 25 to 60% steal time | threads | user s | system s |
+| --- | --- | --- | --- |
+| `internal/simulation`, unfinished after 11 minutes | 32 | 1,005 | 1,418 |
+| `loadbench`, the same | 32 | 669 | 571 |
+| `test/hazards`, the same | 32 | 427 | 276 |
+| `loadbench`, its first 3 minutes | 1 | 153 | 8 |
+| `test/hazards`, its first 3 minutes | 1 | 152 | 5 |
+
+Each row is one run. The deterministic tests with the detector now use two threads a process, and those three packages run as four processes. Six of the eight cases of
+`TestCheckDistinguishesMetFromMissed`, which together needed over nine minutes of CPU time with the detector, now run only without it.
+The build stage also compiles the tests once, because five jobs that started together each compiled the same packages.
+
+## Two set-ups that a starved machine broke
+
+At about 50% steal time, three split tests lost their first holds with "was not renewed". The product was right: the tests opened 48 holds before their first renewal.
+They now renew after each. The one format test in real time lost its snapshot to an election, and now has an election timeout of 10 s; the others keep the default timers.
+`TestTransactionsAtTheirLimits` failed once on the slow host, and its output was cut. It did not fail here with a seventh of one core, but one case took 114 of its 180 s with the race detector on one core.

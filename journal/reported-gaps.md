@@ -44,6 +44,23 @@ No timing was measured.
 The simulator's disaster runs writers whose transactions each set a counter of their own at two or three shards. After the recovery it reads all of them.
 Each of the 2,666 partial ones lay in a gap of one of its shards, as did the 12,804 of 261 further seeds. It also fails for a gap between two groups that no recovery could have shortened.
 
+## The copy of a split
+
+Seeds 100 and 258 of commit a69ec0f1 ended with a partly installed transaction in no gap. The tests run only seeds 1 to 60. In both runs the
+coordinator and the transaction's shards had lost the commit, but one of those shards had split before the loss, and its target had the write in its copy.
+The target had received no later outcome of that coordinator, so it reported nothing.
+
+| end of a target's `lost_decisions` | result |
+| --- | --- |
+| The present, as for a damaged checkpoint | Not built. Each later split would report every past loss again, because a new shard's first comparison finds them all. |
+| The cut, read at the end of the comparison | Not built. The same happens if a small copy finishes before the coordinator answers. |
+| The cut, read at the start of the comparison | Chosen. Both seeds pass. A new target starts its comparison before its first page. |
+
+A split after a recovery can still report a needless gap, if its target changes its leader between the last page and the end of its first comparison.
+
+A model-labelled review suspected that a comparison which stays open through a second recovery keeps an outdated cut. No leader outlives a recovery, because every
+remaining node restarts its engine, so the next leader reads the cut again. That is an argument from the code, and has no test.
+
 ## Wrong guesses
 
 - The first test on real processes expected an open session's write in the export. A session votes only at its commit, so that write could not have committed.

@@ -1,7 +1,7 @@
 # Scaling to 1,000 machines
 
 **Result:** The target, 60,000 bookings a second on 1,000 machines, is missed. 45,000 bookings a second held for 15 s on 3,000 nodes, with a p99 of 505 ms. 60,000 held for 10 s and then collapsed.
-After the coordinator crash no lock was seen from 3.9 s, but the benchmark confirmed that only at 5.9 s. [docs/scaling.md](../docs/scaling.md) has the figures and the method.
+After the coordinator crash no lock was seen from 3.9 s, but the benchmark confirmed that only at 5.9 s. [docs/scaling.md](../docs/operations/scaling.md) has the figures and the method.
 The runs at 320 machines used `7868aa4`. Those at 1,000 used `851eedc`, and after the first collapse the longer relay timeouts. Each is a single run.
 
 ## What grew with the cluster

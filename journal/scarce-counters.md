@@ -1,5 +1,7 @@
 # Scarce counters
 
+[Probes and intakes](scarce-counter-probes.md) have since replaced the epochs of 350 ms and the restart.
+
 ## Problem
 
 In `uneven`, one account and two voyages run out while cancels refund them. A rejection needs an instant at which the committed stock plus the

@@ -116,7 +116,7 @@ of two runs with a variation**. A booking waits for its slowest site, so one mac
 | Servers | 16 virtual machines of 6 cores and 4 of 8 (AMD EPYC), chosen from 41 for speed and low steal time; for the fifth `mix` run and the last two of `clock-skew`, from 35 others. Each runs the nodes of two opposite sites, with `GOMAXPROCS=4`. |
 | Network | A user-space tunnel on the servers' cores, which adds about 3 ms to each emulated round trip |
 | Generators | Three more machines of 8 cores, each with `GOGC=off fencetx bench --join PRIMARY:7000` and the primary's `FENCETX_TOKEN` |
-| Deployment | As in [scaling](../docs/scaling.md), with `NODES_PER_HOST=1`, the host list twice, and no relays or tuning. Each run starts an empty cluster. |
+| Deployment | As in [scaling](../docs/operations/scaling.md), with `NODES_PER_HOST=1`, the host list twice, and no relays or tuning. Each run starts an empty cluster. |
 | Command | `fencetx bench --url URL --generators 3 --listen :7000 --scenario mix --rate 63000 --warm-up 30s --duration 120s` |
 
 | Scenario | Offered/s | Duration, s | Goodput/s | p99, ms | System aborts |

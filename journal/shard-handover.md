@@ -42,4 +42,4 @@ Only the chosen ones were built. The costs of the others are reasoning.
 
 ## Evidence
 
-Thirteen [mutants](../docs/hazards.md#shard-handover) are caught. The simulator ran 1,450 seeds (from 4101000, 4102000 and 4104000) with 1,795 requested handovers and no failure.
+Thirteen [mutants](../docs/internals/hazards.md#shard-handover) are caught. The simulator ran 1,450 seeds (from 4101000, 4102000 and 4104000) with 1,795 requested handovers and no failure.

@@ -3,7 +3,7 @@
 ## Problem
 
 The promises concern rare interleavings, and the central one concerns what aborted activities read, which usual checkers ignore.
-`internal/simulation` runs the real engines on a seeded clock, network and disk. [docs/testing.md](../docs/testing.md) describes it.
+`internal/simulation` runs the real engines on a seeded clock, network and disk. [docs/testing.md](../docs/internals/testing.md) describes it.
 
 A seed's execution changes with every change of the engine or the workload. The seeds below failed at the time; `regression_test.go`
 forces the interleavings of bugs 1 to 3. Each of those tests failed or hung when its fix was reverted; the gateway has since begun to

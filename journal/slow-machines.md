@@ -3,7 +3,7 @@
 ## Problem
 
 One slow node kept its leaderships and delayed 44% of all bookings and every hot quote, while `status` was healthy. On [machines as they come](unchosen-machines.md), one or two
-set the p99. One cut link failed every booking across it. [The manual](../docs/slow-machines.md) has the resulting rules.
+set the p99. One cut link failed every booking across it. [The manual](../docs/operations/slow-machines.md) has the resulting rules.
 
 ## Who judges
 
@@ -47,7 +47,7 @@ Offloading everything at once was as fast, but one hiccup would then forward all
 | `slow-disk` | 1.15 s | 0 |
 | `cut-link` | 1.15 s | 0 |
 
-Four earlier runs, beside other tests, missed the 3 s. In the one that we inspected, p99 was near 250 ms before the fault. Before [flow control](../docs/flow-control.md), `link-delay` got 42 unrelated
+Four earlier runs, beside other tests, missed the 3 s. In the one that we inspected, p99 was near 250 ms before the fault. Before [flow control](../docs/internals/flow-control.md), `link-delay` got 42 unrelated
 bookings refused. Under link delay the handover alone takes over 500 ms, because two of its steps are delayed.
 
 One run on 40 virtual machines beside the whole of `uneven` at 60,000 a second (fa1f04d) did not recover, not even after the fault: the exhausted account's shard stayed saturated.

@@ -59,6 +59,6 @@ A relay's machine also leads a shard here. Its failure causes the retries and mo
 
 ## Not built
 
-- A failed relay is avoided but not replaced, and load adds neither relays nor coordinators. The selection does not use measured capacity.
+- [Later work](relay-planning.md) replaces and adds relays. At first, a failed relay was only avoided, and the selection did not use measured capacity.
   Envelopes name their path, so a plan that changes at run time needs no agreement between nodes.
-- A node without a coordinator still runs the snapshots that a client sends it.
+- A node without a coordinator ran the snapshots that a client sent it, until [hop batches](hop-batches.md).

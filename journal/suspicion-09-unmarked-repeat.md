@@ -28,5 +28,5 @@ and `TestEqualRequestsWithoutIDBothRun` shows the first execution. `TestUnmarked
 **Test.** `TestUnmarkedRepeatRunsTwice`, with its mutant, and "an operation that a proxy repeats without a mark takes effect once" and "a run without a key that a proxy repeats takes effect once" in `client.test.ts`.
 The last one and `TestRepeatOfClaimedRunRunsTwice` fail without the claim.
 
-**Later moved to the [limits](../docs/limits.md).** An expected failure says that a fix is owed, and here any fix would break two deliberate equal requests.
+**Later moved to the [limits](../docs/reference/limits.md).** An expected failure says that a fix is owed, and here any fix would break two deliberate equal requests.
 Refusing every write without an ID would break plain clients that have no proxy. `TestUnmarkedRepeatWithoutIDRunsTwice` now requires that both requests run.

@@ -1,6 +1,6 @@
 # Bookings that need several scarce records rarely commit
 
-**Found by** the model-labelled audit of the journal. **Open.**
+**Found by** the model-labelled audit of the journal. **Fixed for two records** by the intake of [scarce counter probes](scarce-counter-probes.md).
 
 **Symptom.** On 40 engines in simulated time, half of the bookings need one of two sold-out voyages, and half need both. None hangs or aborts, and the p99 is about 0.6 s at most. But those that need both get few of the refunds.
 
@@ -15,4 +15,4 @@
 
 No attempt closes the gap, so none was kept. The second also raised the voyages' median in `uneven` from about 180 ms to over 300 ms. By reasoning, an equal share needs stock that stays reserved for a booking while it waits for the other record.
 
-**Test.** `TestBookingOfTwoScarceVoyagesCommits`, expected to fail as `several-scarce-records-rarely-commit`.
+**Test.** `TestBookingOfTwoScarceVoyagesCommits`.

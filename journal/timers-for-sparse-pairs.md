@@ -7,7 +7,7 @@ Nearly every commit then got its own acknowledgement, which the coordinator logs
 
 ## Decision
 
-Package `pairtimer` has one set of timers for direct pairs, with the former values, and one for relayed pairs ([the table](../docs/flow-control.md#relayed-pairs)).
+Package `pairtimer` has one set of timers for direct pairs, with the former values, and one for relayed pairs ([the table](../docs/internals/flow-control.md#relayed-pairs)).
 An executor learns the kind of a pair from `link.PeerState`, so a pair counts as direct until its link has connected or failed. A coordinator's leader also omits the `RouteInfo`
 after a relayed `Inquiry`, because that inquiry was not misrouted. A follower still sends it.
 

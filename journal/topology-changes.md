@@ -50,7 +50,7 @@ Seeds 7,000,000 to 7,005,063 committed 10,202 moves, 2,912 added nodes, 1,711 re
 violation of safety. Three seeds exceeded the 90 simulated seconds that all operations of a seed then shared. The one that was traced was
 still moving replicas, with a slow disk and snapshot chunks of 32 bytes. Each operation now has its own timeout, and all three pass.
 
-The simulator is weak evidence for the rules themselves: it found none of the 7 mutants of [hazards](../docs/hazards.md) in 200 seeds.
+The simulator is weak evidence for the rules themselves: it found none of the 7 mutants of [hazards](../docs/internals/hazards.md) in 200 seeds.
 Each needs a node to stay ignorant of a version, and any frame ends that. Scripted tests catch all 7.
 
 `TestReplacementOfEveryNodeLosesNoBookingAndNoHold` replaces all three nodes of a cluster of real processes under bookings and holds. One

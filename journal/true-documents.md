@@ -8,7 +8,7 @@ This was a reading of the code and of the bugs' entries. Nothing was measured.
 | X1 | The README gave the cleanup bound one exception, and the manual three. | `lazy` has no bound by design, and the fence clock omits a pause. | Weaker: the README names all. |
 | X2 | The README had no conditions on durability and freshness. | A loss of two disks is [now reported before any answer](bug-14-late-evidence.md), but is still a loss. | Weaker: the README has the conditions on disks, and the maximum staleness. |
 | X3 | Three sites for every record, against two voters during a replacement and one copy after a recovery. | A replacement [keeps three voters](bug-75-two-voters-during-replacement.md). A recovered group [serves from two copies](suspicion-05-recovered-group-has-one-copy.md), or from one if no other site answers. | Stronger for a replacement. The README names the exception of `recover`. |
-| X4 | Spinning procedures cause no elections, against a failing test. | That test failed at 9e281f6. | That release's changelog now says that they can. [Testing](../docs/testing.md) has the test's present result. |
+| X4 | Spinning procedures cause no elections, against a failing test. | That test failed at 9e281f6. | That release's changelog now says that they can. [Testing](../docs/internals/testing.md) has the test's present result. |
 | X5 | A timer is never early, or early by the difference between correct clocks. | `Readings.GetInterval`: a majority of the clocks, and so a correct one, has reached `Earliest`. | Stronger: both pages say that none fires before a correct clock has reached its time. |
 | X6 | Clock error causes no wrong result, against an early expiry with two wrong sites. | The same function outvotes [any minority](bug-45-two-wrong-clocks.md). | Stronger for a minority. Operations now says that deadlines need a correct majority. |
 | X7 | Damaged data is never served, against two exceptions. | A checksum covers only what was written, and `recover` may keep a damaged checkpoint's readable tables. | Weaker: the promise names both. |

@@ -47,3 +47,10 @@ The aim was 12 minutes. `go test ./...` has not been timed again.
 and `freight`'s parallel cases on a shared cluster still run in real time.
 
 With the race run in virtual time split over three processes, a later run beside other work took 21 minutes, of which one hung test took five.
+
+## The tests of stored formats
+
+On a machine that was 2.6 times slower than ours, eleven tests of `test/format` failed with the race detector, with timeouts of two minutes. They ran up to 36 nodes in one
+process. With 32 threads on two busy cores we got the same kind of failure, so we took it for starvation; the failed run left no stack dump that would exclude a deadlock.
+The tests now run in virtual time, with the same assertions and timers, in 40 s on two busy cores. One fixture also opens in real time, without the race detector,
+because virtual time has no sockets and no asynchronous writes.

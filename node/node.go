@@ -7,13 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
-	"github.com/galloway-freight/fencetx/internal/dispatch"
-	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/host"
+	"github.com/galloway-freight/fencetx/internal/procedurebinding"
 	"github.com/galloway-freight/fencetx/internal/server"
 	"github.com/galloway-freight/fencetx/internal/server/service"
 )
@@ -35,18 +34,21 @@ func Start(ctx context.Context, configPath string, application fencetx.Applicati
 	if err != nil {
 		return nil, err
 	}
-	policy := host.CopyPolicy(application.Registry)
+	policy := procedurebinding.CopyPolicy(application.Registry)
 	if err := checkRetention(nodeConfig.Retention, policy.ExpirableRules); err != nil {
 		return nil, fmt.Errorf("%s: %w", configPath, err)
 	}
-	runtime, err := server.Start(nodeConfig, host.BindProcedures(application.Registry, nodeConfig.Live.GetTopology), policy.Indexes...)
+	runtime, err := server.Start(nodeConfig, procedurebinding.BindProcedures(application.Registry, nodeConfig.Live.GetTopology), policy)
 	if err != nil {
 		return nil, err
 	}
-	client, stopRenewals := host.NewClient(dispatch.Local[engine.Ticket]{Submitter: runtime}, runtime.GetTopology, runtime.GetInstance)
+	runtime.DescribeApplication(server.Application{Version: strings.ToValidUTF8(application.Version, "?"), AttributeChecks: policy.AttributeChecks})
+	transactions := service.New(runtime, nodeConfig, policy, runtime.GetBudget(), runtime.GetBatchSchedule())
+	transactions.Audit = runtime.GetAuditLog()
+	client, stopRenewals := procedurebinding.NewClient(transactions.NewLocalDispatcher(), runtime.GetTopology, runtime.GetInstance)
 	n := &Node{
 		server:  runtime,
-		service: service.New(runtime, nodeConfig, policy, runtime.GetBudget(), runtime.GetBatchSchedule()),
+		service: transactions,
 		client:  client,
 		stopped: make(chan struct{}),
 	}

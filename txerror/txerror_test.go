@@ -11,7 +11,8 @@ import (
 func TestCodesKeepTheirValuesNamesAndRetryClasses(t *testing.T) {
 	for index, expected := range []string{"unspecified never", "application never", "invalid_argument never", "not_found never", "out_of_bounds never",
 		"conflict transaction", "expired transaction", "aborted transaction", "unavailable transaction", "overloaded request",
-		"outcome_unknown after_outcome_query", "canceled never", "internal never", "unauthenticated never", "permission_denied never", "unimplemented never", "code_16 never"} {
+		"outcome_unknown after_outcome_query", "canceled never", "internal never", "unauthenticated never",
+		"permission_denied never", "unimplemented never", "code_16 never"} {
 		err := &Error{Code: Code(index)}
 		if actual := fmt.Sprintf("%s %s", err.Code, err.GetRetryClass()); actual != expected {
 			t.Errorf("code %d is %q, expected %q", index, actual, expected)

@@ -82,7 +82,8 @@ func prepareRange(f *fixture, size int, via string) func() (int, error) {
 			page, err := f.client.ReadRange(f.ctx, keyRange)
 			return len(page.Records), err
 		default:
-			response, err := service.ReadRange(f.ctx, connect.NewRequest(&rpc.ReadRangeRequest{Site: keyRange.Site, Prefix: keyRange.Prefix, Limit: uint32(size)}))
+			response, err := service.ReadRange(f.ctx,
+				connect.NewRequest(&rpc.ReadRangeRequest{Site: keyRange.Site, Prefix: keyRange.Prefix, Limit: uint32(size)}))
 			return len(getMessage(response).GetRecords()), err
 		}
 	}
@@ -102,7 +103,8 @@ func prepareListing(f *fixture, size int, via string) func() (int, error) {
 			page, err := f.freight.ListBookings(f.ctx, freight.BookingQuery{Voyage: voyage, Limit: size})
 			return len(page.Bookings), err
 		}
-		response, err := service.ListBookings(f.ctx, connect.NewRequest(&freightv1.ListBookingsRequest{Site: voyage.Site, Voyage: voyage.ID, Limit: uint32(size)}))
+		response, err := service.ListBookings(f.ctx,
+			connect.NewRequest(&freightv1.ListBookingsRequest{Site: voyage.Site, Voyage: voyage.ID, Limit: uint32(size)}))
 		return len(getMessage(response).GetBookings()), err
 	}
 }
@@ -117,7 +119,8 @@ func prepareFreeWindows(f *fixture, size int, via string) func() (int, error) {
 			page, err := f.freight.FindFreeWindows(f.ctx, query)
 			return len(page.Windows), err
 		}
-		response, err := service.FindFreeWindows(f.ctx, connect.NewRequest(&freightv1.FindFreeWindowsRequest{Site: query.Site, Berth: query.Berth, Limit: uint32(size)}))
+		response, err := service.FindFreeWindows(f.ctx,
+			connect.NewRequest(&freightv1.FindFreeWindowsRequest{Site: query.Site, Berth: query.Berth, Limit: uint32(size)}))
 		return len(getMessage(response).GetWindows()), err
 	}
 }

@@ -103,7 +103,8 @@ func buildLatencyChart(reports []report) chart {
 		index, exists := groupIndexes[name]
 		if !exists {
 			index, groupIndexes[name] = len(groupIndexes), len(groupIndexes)
-			result.series = append(result.series, series{name: name + ", p99", colorIndex: index}, series{name: name + ", p50", colorIndex: index, isDashed: true})
+			result.series = append(result.series, series{name: name + ", p99", colorIndex: index},
+				series{name: name + ", p50", colorIndex: index, isDashed: true})
 		}
 		for offset, latency := range []float64{run.P99, run.P50} {
 			line := &result.series[2*index+offset]
@@ -115,7 +116,8 @@ func buildLatencyChart(reports []report) chart {
 
 // buildGoodputChart has a point in the middle of each whole second of the measured period.
 func buildGoodputChart(run *report) chart {
-	result := chart{title: fmt.Sprintf("Goodput in %s, %d sites", run.Scenario, run.SiteCount), xLabel: "seconds after the warm-up", yLabel: "bookings a second"}
+	result := chart{title: fmt.Sprintf("Goodput in %s, %d sites", run.Scenario, run.SiteCount),
+		xLabel: "seconds after the warm-up", yLabel: "bookings a second"}
 	goodput, arrivals := series{name: "committed"}, series{name: "offered", colorIndex: 1, isDashed: true}
 	for _, row := range run.Timeline {
 		if start := row.Time - run.WarmUp; start >= 0 && start+1 <= run.Duration {

@@ -47,7 +47,8 @@ func parseOptions() (*options, error) {
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "measured period")
 	flag.DurationVar(&o.warmUp, "warm-up", 5*time.Second, "load before the measured period")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64()>>11, "seed of the workload, random by default")
-	flag.TextVar(&o.roundTrips, "rtt", config.RoundTripRange{Nearest: 10 * time.Millisecond, Farthest: 80 * time.Millisecond}, "emulated round `trips` between the nearest and the farthest sites")
+	flag.TextVar(&o.roundTrips, "rtt", config.RoundTripRange{Nearest: 10 * time.Millisecond, Farthest: 80 * time.Millisecond},
+		"emulated round `trips` between the nearest and the farthest sites")
 	flag.DurationVar(&o.timeout, "timeout", 5*time.Second, "time after which a booking starts no further attempt")
 	flag.DurationVar(&o.lockTimeout, "lock-timeout", 200*time.Millisecond, "lock wait that aborts an attempt, which resolves deadlocks between servers")
 	flag.DurationVar(&o.backoff, "backoff", 40*time.Millisecond, "longest random delay before a retry")

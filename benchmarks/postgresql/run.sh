@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Starts one PostgreSQL server for each site, runs the driver with the given flags, and removes the servers.
-# docs/benchmarks.md describes the variables SITES, POSTGRESQL_BIN, SERVER_USER and TMPDIR.
+# SITES is the number of servers (40), and POSTGRESQL_BIN the directory of initdb, pg_ctl and postgres.
+# TMPDIR is the parent of the data directory, and should be on a real disk. If the script runs as root, the servers
+# run as SERVER_USER (nobody), who must be able to reach both directories.
 set -euo pipefail
 source_directory=$(cd "$(dirname "$0")" && pwd)
 site_count=${SITES:-40}

@@ -1,4 +1,4 @@
-# Three nodes in the namespace fencetx. docs/containers.md has the steps that create it, the secrets and the volumes.
+# Three nodes in the namespace fencetx. docs/operations/containers.md has the steps that create it, the secrets and the volumes.
 # The pods of a new cluster become ready only after `fencetx bootstrap`.
 apiVersion: v1
 kind: Service

@@ -89,6 +89,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses requests as overload."
+      - alert: FencetxBackupStale
+        expr: fencetx_backup_age_seconds > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The continuous backup on {{ $labels.instance }} lacks more than a minute of commits. `fencetx backup --status` names the cause."
       - alert: FencetxTimersLate
         expr: fencetx_timer_lag_seconds > 60
         for: 5m

@@ -23,6 +23,7 @@ tests:
       - { series: 'fencetx_node_slow', values: 0x59 1x60 }
       - { series: 'fencetx_link_detours', values: 0x59 1x60 }
       - { series: 'fencetx_admission_refusals_total', values: 7x59 7+5x60 }
+      - { series: 'fencetx_backup_age_seconds', values: 2x59 90x60 }
       - { series: 'fencetx_timer_lag_seconds', values: 1x59 90x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 55m, exp_samples: [] }
@@ -44,4 +45,5 @@ tests:
           - { labels: '{alertname="FencetxNodeSlow"}', value: 1 }
           - { labels: '{alertname="FencetxLinkCut"}', value: 1 }
           - { labels: '{alertname="FencetxRequestsRefused"}', value: 1 }
+          - { labels: '{alertname="FencetxBackupStale"}', value: 1 }
           - { labels: '{alertname="FencetxTimersLate"}', value: 1 }

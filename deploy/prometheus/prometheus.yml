@@ -1,4 +1,4 @@
-# Paths are relative to this file. docs/monitoring.md describes metrics.token and targets.yml.
+# Paths are relative to this file. docs/reference/monitoring.md describes metrics.token and targets.yml.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -1,4 +1,4 @@
-"""Books slots on a voyage with stock grpcio. docs/python.md has the commands."""
+"""Books slots on a voyage with stock grpcio. docs/guides/python.md has the commands."""
 
 import argparse
 import contextlib
@@ -17,6 +17,7 @@ MAX_BACKOFF_SECONDS = 1
 EXIT_FAILED, EXIT_REJECTED, EXIT_OUTCOME_UNKNOWN = 1, 4, 5
 # The encoding of fencetx.v1.Error.reason, which spares the example the stubs of that message and of google.rpc.Status.
 EXPIRED_REASON_FIELD = b"\x12\x0aid_expired"
+OVERSUBSCRIBED_REASON_FIELD = b"\x12\x0eoversubscribed"
 
 
 class OutcomeUnknownError(Exception):
@@ -49,9 +50,12 @@ def call_with_retries(methods, request, timeout_seconds):
             # A proxy may have sent two copies, and a conflict or an overload then describes only the second.
             may_have_committed |= retry_class != "never"
             # The reason is in the error's detail. An ID whose record was freed may have committed long ago.
-            may_have_committed |= EXPIRED_REASON_FIELD in trailers.get("grpc-status-details-bin", b"")
+            details = trailers.get("grpc-status-details-bin", b"")
+            may_have_committed |= EXPIRED_REASON_FIELD in details
+            # Retries would multiply the load of a record that has far more requests than stock.
+            is_final = retry_class == "never" or OVERSUBSCRIBED_REASON_FIELD in details
             delay_seconds = int(trailers.get("fencetx-retry-after-ms", 0)) / 1000 + random.uniform(0, backoff_seconds)
-            if retry_class == "never" or time.monotonic() + delay_seconds >= deadline:
+            if is_final or time.monotonic() + delay_seconds >= deadline:
                 if may_have_committed:
                     raise OutcomeUnknownError(error.details()) from error
                 raise

@@ -21,7 +21,7 @@ import (
 type bookFlags struct {
 	id, payment             singleValue
 	slots, berths, metadata []string
-	skipLocked              bool
+	skipLocked, noWait      bool
 }
 
 // singleValue is a pflag.Value that refuses to be empty or repeated, because either would drop a value.
@@ -104,6 +104,7 @@ func addBookFlags(command *cobra.Command, idUsage string) *bookFlags {
 	command.Flags().Var(&flags.payment, "payment", "debit `SITE:ACCOUNT:AMOUNT`")
 	command.Flags().StringArrayVar(&flags.metadata, "metadata", nil, "store `KEY=VALUE` with the booking; repeatable")
 	command.Flags().BoolVar(&flags.skipLocked, "skip-locked", false, "treat a window under a hold as taken, not as a conflict")
+	command.Flags().BoolVar(&flags.noWait, "no-wait", false, "fail as oversubscribed at once if other requests decide whether the stock suffices")
 	return flags
 }
 
@@ -144,7 +145,7 @@ func (f *bookFlags) applyTo(booking *freightv1.Booking) error {
 		}
 		booking.Metadata[key] = value
 	}
-	booking.SkipLocked = booking.SkipLocked || f.skipLocked
+	booking.SkipLocked, booking.NoWait = booking.SkipLocked || f.skipLocked, booking.NoWait || f.noWait
 	for _, value := range f.slots {
 		site, voyage, count, err := parseEntry("slot", value)
 		if err != nil {

@@ -36,7 +36,7 @@ const statusPrefix = "BOOKING_STATUS_"
 // NewCommands returns the freight commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{newLoadCommand(), newBookCommand(), newAmendCommand(), newReserveCommand(), newConfirmCommand(),
-		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newListBookingsCommand(), newFreeWindowsCommand(),
+		newGetBookingCommand(), newCancelCommand(), newQuoteCommand(), newListBookingsCommand(), newListVoyagesCommand(), newFreeWindowsCommand(),
 		newChangesCommand(), newExportCommand(), newArchiveCommand()}
 }
 
@@ -44,7 +44,9 @@ func NewCommands() []*cobra.Command {
 type serviceMethod[Request, Response any] = func(freightv1.FreightServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
 
 // callService sends one request to the node at remote. If mayCommit, a lost response is an unknown outcome.
-func callService[Request, Response any](command *cobra.Command, remote *cli.Remote, method serviceMethod[Request, Response], request *Request, mayCommit bool) (*Response, error) {
+func callService[Request, Response any](
+	command *cobra.Command, remote *cli.Remote, method serviceMethod[Request, Response], request *Request, mayCommit bool,
+) (*Response, error) {
 	ctx, cancel := remote.NewContext(command)
 	defer cancel()
 	httpClient := remote.NewHTTPClient()

@@ -82,7 +82,8 @@ with a letter gets an apostrophe in front, so that a spreadsheet keeps it as tex
 		if err != nil || isStreamed {
 			return err
 		}
-		return cli.PrintResult(command, e.report, fmt.Sprintf("exported %d inventory records and %d bookings at timestamp %d", e.report.InventoryCount, e.report.BookingCount, e.report.Timestamp))
+		return cli.PrintResult(command, e.report,
+			fmt.Sprintf("exported %d inventory records and %d bookings at timestamp %d", e.report.InventoryCount, e.report.BookingCount, e.report.Timestamp))
 	}
 	return command
 }

@@ -81,7 +81,8 @@ func formatBookingRows(stored freight.StoredBooking) (rows [][]string) {
 	}
 	for index, request := range booking.Berths {
 		for _, choice := range request.Choices {
-			addRow(freight.KindBerth, choice.Site, choice.Berth, "", strconv.FormatInt(choice.Window, 10), strconv.Itoa(index), isActive && stored.Berths[index] == choice)
+			addRow(freight.KindBerth, choice.Site, choice.Berth, "", strconv.FormatInt(choice.Window, 10),
+				strconv.Itoa(index), isActive && stored.Berths[index] == choice)
 		}
 	}
 	if payment := booking.Payment; payment != (freight.Payment{}) {

@@ -91,7 +91,8 @@ A file with an error loads nothing. An existing record keeps its quantity, so a 
 			}
 			report.DifferingCount = reportDifferences(command, items, stored)
 		}
-		return cli.PrintResult(command, report, fmt.Sprintf("loaded %d records: %d created, %d already existed", report.RecordCount, report.CreatedCount, report.ExistingCount))
+		return cli.PrintResult(command, report,
+			fmt.Sprintf("loaded %d records: %d created, %d already existed", report.RecordCount, report.CreatedCount, report.ExistingCount))
 	}
 	return command
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightv1"
 )
 
-func (s service) ReadChanges(ctx context.Context, request *connect.Request[freightv1.ReadChangesRequest]) (*connect.Response[freightv1.ReadChangesResponse], error) {
+func (s service) ReadChanges(
+	ctx context.Context, request *connect.Request[freightv1.ReadChangesRequest],
+) (*connect.Response[freightv1.ReadChangesResponse], error) {
 	message := request.Msg
 	page, err := s.client.ReadChanges(ctx, fencetx.FeedRequest{Cursor: fencetx.Cursor(message.Cursor), After: fencetx.Timestamp(message.AfterTimestamp),
 		Partition: message.Partition, PartitionCount: message.PartitionCount, Limit: int(message.Limit),
@@ -23,5 +25,6 @@ func (s service) ReadChanges(ctx context.Context, request *connect.Request[freig
 func encodeChange(change freight.Change) *freightv1.BookingChange {
 	return &freightv1.BookingChange{BookingId: change.Booking.ID, Status: statuses[change.Status], Booking: encodeBooking(&change.Booking),
 		Berths: encodeWindows(change.Berths), Revision: change.Revision, ExpiresAt: encodeTime(change.ExpiresAt),
-		CommitTimestamp: int64(change.Timestamp), CommitTime: encodeTime(change.Time), IndexInTransaction: uint32(change.IndexInTransaction)}
+		CommitTimestamp: int64(change.Timestamp), CommitTime: encodeTime(change.Time), IndexInTransaction: uint32(change.IndexInTransaction),
+		Caller: change.Caller}
 }

@@ -40,6 +40,7 @@ func DecodeBooking(message *freightv1.Booking) freight.Booking {
 		}),
 		Payment:    freight.Payment{Site: payment.GetSite(), Account: payment.GetAccount(), Amount: payment.GetAmount()},
 		SkipLocked: message.GetSkipLocked(),
+		NoWait:     message.GetNoWait(),
 		Metadata:   message.GetMetadata(),
 	}
 }

@@ -17,13 +17,13 @@ import (
 )
 
 func TestReflectionAndHealthCoverTheMountedServices(t *testing.T) {
-	builtInServices := []protoreflect.FullName{"fencetx.admin.v1.AdminService", "fencetx.admin.v1.DirectoryService",
-		"fencetx.v1.TransactionService", grpchealth.HealthV1ServiceName}
+	builtInServices := []protoreflect.FullName{"fencetx.admin.v1.AccessService", "fencetx.admin.v1.AdminService", "fencetx.admin.v1.BackupService",
+		"fencetx.admin.v1.DirectoryService", "fencetx.v1.TransactionService", grpchealth.HealthV1ServiceName}
 	for name, testCase := range map[string]struct {
 		application fencetx.Application
 		expected    []protoreflect.FullName
 	}{
-		"mounted": {freightservice.NewApplication(), slices.Insert(slices.Clone(builtInServices), 2, freightv1.FreightServiceName)},
+		"mounted": {freightservice.NewApplication(), slices.Insert(slices.Clone(builtInServices), 4, freightv1.FreightServiceName)},
 		// The binary has the descriptor of FreightService, and the catch-all route matches its paths.
 		"not mounted": {fencetx.Application{Mount: func(mux *http.ServeMux, _ *fencetx.Client) { mux.Handle("/", http.NotFoundHandler()) }}, builtInServices},
 	} {
@@ -45,7 +45,8 @@ func TestReflectionAndHealthCoverTheMountedServices(t *testing.T) {
 				}
 			}
 			for _, service := range append(services, "") {
-				if response, err := health.Check(t.Context(), &grpchealth.CheckRequest{Service: string(service)}); err != nil || response.Status != grpchealth.StatusServing {
+				if response, err := health.Check(t.Context(), &grpchealth.CheckRequest{Service: string(service)}); err != nil ||
+					response.Status != grpchealth.StatusServing {
 					t.Errorf("health of %q = %v, %v; expected serving", service, response, err)
 				}
 			}

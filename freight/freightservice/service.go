@@ -42,9 +42,13 @@ const DefaultTimeout = 10 * time.Second
 var dashboardDescription []byte
 
 // NewApplication returns the freight procedures and their service. A caller may register more procedures.
-func NewApplication() fencetx.Application {
+// It takes at most one Options. With IsInternal it mounts no service, because that would reach the hidden procedures.
+func NewApplication(options ...freight.Options) fencetx.Application {
 	registry := fencetx.NewRegistry()
-	freight.Register(registry)
+	freight.Register(registry, options...)
+	if len(options) > 0 && options[0].IsInternal {
+		return fencetx.Application{Registry: registry}
+	}
 	registry.PublishRecords(PublicRecordPrefix)
 	return fencetx.Application{Registry: registry, Mount: Mount}
 }
@@ -110,7 +114,9 @@ func (s service) Book(ctx context.Context, request *connect.Request[freightv1.Bo
 		CommitTimestamp: int64(result.Timestamp)}), err
 }
 
-func (s service) GetBooking(ctx context.Context, request *connect.Request[freightv1.GetBookingRequest]) (*connect.Response[freightv1.GetBookingResponse], error) {
+func (s service) GetBooking(
+	ctx context.Context, request *connect.Request[freightv1.GetBookingRequest],
+) (*connect.Response[freightv1.GetBookingResponse], error) {
 	result, err := s.client.GetBooking(ctx, request.Msg.BookingId)
 	if err != nil {
 		return nil, err
@@ -183,7 +189,9 @@ func (s service) KeepAlive(ctx context.Context, request *connect.Request[freight
 	return connect.NewResponse(response), err
 }
 
-func (s service) CommitHold(ctx context.Context, request *connect.Request[freightv1.CommitHoldRequest]) (*connect.Response[freightv1.CommitHoldResponse], error) {
+func (s service) CommitHold(
+	ctx context.Context, request *connect.Request[freightv1.CommitHoldRequest],
+) (*connect.Response[freightv1.CommitHoldResponse], error) {
 	result, err := s.client.CommitHold(ctx, request.Msg.HoldId)
 	return connect.NewResponse(&freightv1.CommitHoldResponse{Status: statuses[result.Status], CommitTimestamp: int64(result.Timestamp)}), err
 }
@@ -193,7 +201,9 @@ func (s service) AbortHold(ctx context.Context, request *connect.Request[freight
 	return connect.NewResponse(&freightv1.AbortHoldResponse{Status: statuses[result.Status]}), err
 }
 
-func (s service) AdjustInventory(ctx context.Context, request *connect.Request[freightv1.AdjustInventoryRequest]) (*connect.Response[freightv1.AdjustInventoryResponse], error) {
+func (s service) AdjustInventory(
+	ctx context.Context, request *connect.Request[freightv1.AdjustInventoryRequest],
+) (*connect.Response[freightv1.AdjustInventoryResponse], error) {
 	changes := make([]freight.Item, len(request.Msg.Changes))
 	for index, change := range request.Msg.Changes {
 		kind, err := freight.ParseKind(change.Kind)

@@ -82,7 +82,8 @@ func (c jsonClient) expectResponse(nodeIndex int, method, body, expectedFields s
 func (c jsonClient) expectError(method, body, code, retryClass, fragment string) {
 	c.Helper()
 	actual, header := c.postRequest(0, method, body)
-	if actualClass := header.Get(connecterror.HeaderRetryClass); actual["code"] != code || actualClass != retryClass || !strings.Contains(fmt.Sprint(actual["message"]), fragment) {
+	if actualClass := header.Get(connecterror.HeaderRetryClass); actual["code"] != code || actualClass != retryClass ||
+		!strings.Contains(fmt.Sprint(actual["message"]), fragment) {
 		c.Errorf("%s returned %v with retry class %q, expected code %s, retry class %q and %q", method, actual, actualClass, code, retryClass, fragment)
 	}
 }
@@ -106,7 +107,8 @@ func TestBookingOverJSON(t *testing.T) {
 	c.expectResponse(1, "Book", formatBookRequest("bk-2", ""), `{"status": "BOOKING_STATUS_CANCELLED"}`)
 	c.expectResponse(2, "Quote", fmt.Sprintf(quoteRequest, commit["commitTimestamp"]), `{"voyages": [{"site": "site-02", "voyage": "V1", "quantity": "2"}],
 		"berths": [`+secondWindow+`], "accounts": [{"site": "site-01", "account": "C9", "quantity": "775000"}]}`)
-	c.expectResponse(0, "AdjustInventory", `{"id": "sale", "changes": [{"kind": "voyage", "site": "site-02", "id": "V1", "quantity": -3}]}`, `{"status": "BOOKING_STATUS_REJECTED"}`)
+	c.expectResponse(0, "AdjustInventory", `{"id": "sale", "changes": [{"kind": "voyage", "site": "site-02", "id": "V1", "quantity": -3}]}`,
+		`{"status": "BOOKING_STATUS_REJECTED"}`)
 
 	c.expectError("GetBooking", `{"bookingId": "bk-3"}`, "not_found", "never", "bk-3")
 	c.expectError("Cancel", `{"bookingId": "bk-3"}`, "not_found", "never", "bk-3")
@@ -128,7 +130,8 @@ func TestBookingOverJSON(t *testing.T) {
 func TestHoldOverJSON(t *testing.T) {
 	c := startJSONClient(t)
 	firstID := c.expectResponse(0, "Hold", formatBookRequest("bk-1", ""), `{"status": "BOOKING_STATUS_HELD", "berths": [`+firstWindow+`]}`)["holdId"]
-	secondID := c.expectResponse(1, "Hold", formatBookRequest("bk-2", `"skipLocked": true,`), `{"status": "BOOKING_STATUS_HELD", "berths": [`+secondWindow+`]}`)["holdId"]
+	secondID := c.expectResponse(1, "Hold", formatBookRequest("bk-2", `"skipLocked": true,`),
+		`{"status": "BOOKING_STATUS_HELD", "berths": [`+secondWindow+`]}`)["holdId"]
 	renewal := fmt.Sprintf(`{"holdIds": [%q, %q]}`, firstID, secondID)
 	c.expectResponse(2, "AbortHold", fmt.Sprintf(`{"holdId": %q}`, secondID), `{"status": "BOOKING_STATUS_ABORTED"}`)
 

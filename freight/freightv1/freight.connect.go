@@ -67,6 +67,9 @@ const (
 	// FreightServiceListBookingsProcedure is the fully-qualified name of the FreightService's
 	// ListBookings RPC.
 	FreightServiceListBookingsProcedure = "/fencetx.freight.v1.FreightService/ListBookings"
+	// FreightServiceListVoyagesProcedure is the fully-qualified name of the FreightService's
+	// ListVoyages RPC.
+	FreightServiceListVoyagesProcedure = "/fencetx.freight.v1.FreightService/ListVoyages"
 	// FreightServiceFindFreeWindowsProcedure is the fully-qualified name of the FreightService's
 	// FindFreeWindows RPC.
 	FreightServiceFindFreeWindowsProcedure = "/fencetx.freight.v1.FreightService/FindFreeWindows"
@@ -106,6 +109,8 @@ type FreightServiceClient interface {
 	ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error)
 	// ListBookings returns a page of the bookings of a voyage or of an account. It reflects every acknowledged commit.
 	ListBookings(context.Context, *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error)
+	// ListVoyages returns a page of the voyages of a site, with their free slots. It reflects every acknowledged commit.
+	ListVoyages(context.Context, *connect.Request[ListVoyagesRequest]) (*connect.Response[ListVoyagesResponse], error)
 	// FindFreeWindows returns the first free windows of a berth in a range. It reflects every acknowledged commit.
 	FindFreeWindows(context.Context, *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error)
 }
@@ -205,6 +210,12 @@ func NewFreightServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(freightServiceMethods.ByName("ListBookings")),
 			connect.WithClientOptions(opts...),
 		),
+		listVoyages: connect.NewClient[ListVoyagesRequest, ListVoyagesResponse](
+			httpClient,
+			baseURL+FreightServiceListVoyagesProcedure,
+			connect.WithSchema(freightServiceMethods.ByName("ListVoyages")),
+			connect.WithClientOptions(opts...),
+		),
 		findFreeWindows: connect.NewClient[FindFreeWindowsRequest, FindFreeWindowsResponse](
 			httpClient,
 			baseURL+FreightServiceFindFreeWindowsProcedure,
@@ -230,6 +241,7 @@ type freightServiceClient struct {
 	adjustInventory *connect.Client[AdjustInventoryRequest, AdjustInventoryResponse]
 	readChanges     *connect.Client[ReadChangesRequest, ReadChangesResponse]
 	listBookings    *connect.Client[ListBookingsRequest, ListBookingsResponse]
+	listVoyages     *connect.Client[ListVoyagesRequest, ListVoyagesResponse]
 	findFreeWindows *connect.Client[FindFreeWindowsRequest, FindFreeWindowsResponse]
 }
 
@@ -303,6 +315,11 @@ func (c *freightServiceClient) ListBookings(ctx context.Context, req *connect.Re
 	return c.listBookings.CallUnary(ctx, req)
 }
 
+// ListVoyages calls fencetx.freight.v1.FreightService.ListVoyages.
+func (c *freightServiceClient) ListVoyages(ctx context.Context, req *connect.Request[ListVoyagesRequest]) (*connect.Response[ListVoyagesResponse], error) {
+	return c.listVoyages.CallUnary(ctx, req)
+}
+
 // FindFreeWindows calls fencetx.freight.v1.FreightService.FindFreeWindows.
 func (c *freightServiceClient) FindFreeWindows(ctx context.Context, req *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error) {
 	return c.findFreeWindows.CallUnary(ctx, req)
@@ -342,6 +359,8 @@ type FreightServiceHandler interface {
 	ReadChanges(context.Context, *connect.Request[ReadChangesRequest]) (*connect.Response[ReadChangesResponse], error)
 	// ListBookings returns a page of the bookings of a voyage or of an account. It reflects every acknowledged commit.
 	ListBookings(context.Context, *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error)
+	// ListVoyages returns a page of the voyages of a site, with their free slots. It reflects every acknowledged commit.
+	ListVoyages(context.Context, *connect.Request[ListVoyagesRequest]) (*connect.Response[ListVoyagesResponse], error)
 	// FindFreeWindows returns the first free windows of a berth in a range. It reflects every acknowledged commit.
 	FindFreeWindows(context.Context, *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error)
 }
@@ -437,6 +456,12 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 		connect.WithSchema(freightServiceMethods.ByName("ListBookings")),
 		connect.WithHandlerOptions(opts...),
 	)
+	freightServiceListVoyagesHandler := connect.NewUnaryHandler(
+		FreightServiceListVoyagesProcedure,
+		svc.ListVoyages,
+		connect.WithSchema(freightServiceMethods.ByName("ListVoyages")),
+		connect.WithHandlerOptions(opts...),
+	)
 	freightServiceFindFreeWindowsHandler := connect.NewUnaryHandler(
 		FreightServiceFindFreeWindowsProcedure,
 		svc.FindFreeWindows,
@@ -473,6 +498,8 @@ func NewFreightServiceHandler(svc FreightServiceHandler, opts ...connect.Handler
 			freightServiceReadChangesHandler.ServeHTTP(w, r)
 		case FreightServiceListBookingsProcedure:
 			freightServiceListBookingsHandler.ServeHTTP(w, r)
+		case FreightServiceListVoyagesProcedure:
+			freightServiceListVoyagesHandler.ServeHTTP(w, r)
 		case FreightServiceFindFreeWindowsProcedure:
 			freightServiceFindFreeWindowsHandler.ServeHTTP(w, r)
 		default:
@@ -538,6 +565,10 @@ func (UnimplementedFreightServiceHandler) ReadChanges(context.Context, *connect.
 
 func (UnimplementedFreightServiceHandler) ListBookings(context.Context, *connect.Request[ListBookingsRequest]) (*connect.Response[ListBookingsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.ListBookings is not implemented"))
+}
+
+func (UnimplementedFreightServiceHandler) ListVoyages(context.Context, *connect.Request[ListVoyagesRequest]) (*connect.Response[ListVoyagesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.freight.v1.FreightService.ListVoyages is not implemented"))
 }
 
 func (UnimplementedFreightServiceHandler) FindFreeWindows(context.Context, *connect.Request[FindFreeWindowsRequest]) (*connect.Response[FindFreeWindowsResponse], error) {

@@ -151,6 +151,57 @@ func (RejectionCause) EnumDescriptor() ([]byte, []int) {
 	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{1}
 }
 
+// BookingOrder is that of the bytes of the booking IDs. For a UUIDv7 it is the order of creation.
+type BookingOrder int32
+
+const (
+	// An order that has no meaning and never changes. It is the cheapest.
+	BookingOrder_BOOKING_ORDER_UNSPECIFIED BookingOrder = 0
+	BookingOrder_BOOKING_ORDER_ASCENDING   BookingOrder = 1
+	BookingOrder_BOOKING_ORDER_DESCENDING  BookingOrder = 2
+)
+
+// Enum value maps for BookingOrder.
+var (
+	BookingOrder_name = map[int32]string{
+		0: "BOOKING_ORDER_UNSPECIFIED",
+		1: "BOOKING_ORDER_ASCENDING",
+		2: "BOOKING_ORDER_DESCENDING",
+	}
+	BookingOrder_value = map[string]int32{
+		"BOOKING_ORDER_UNSPECIFIED": 0,
+		"BOOKING_ORDER_ASCENDING":   1,
+		"BOOKING_ORDER_DESCENDING":  2,
+	}
+)
+
+func (x BookingOrder) Enum() *BookingOrder {
+	p := new(BookingOrder)
+	*p = x
+	return p
+}
+
+func (x BookingOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BookingOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_fencetx_freight_v1_freight_proto_enumTypes[2].Descriptor()
+}
+
+func (BookingOrder) Type() protoreflect.EnumType {
+	return &file_fencetx_freight_v1_freight_proto_enumTypes[2]
+}
+
+func (x BookingOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BookingOrder.Descriptor instead.
+func (BookingOrder) EnumDescriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{2}
+}
+
 // Rejection has the fields of a rejection's reason.
 type Rejection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +294,10 @@ type Booking struct {
 	// A repeat may change this field.
 	SkipLocked bool `protobuf:"varint,5,opt,name=skip_locked,json=skipLocked,proto3" json:"skip_locked,omitempty"`
 	// The caller's own data, such as a customer reference: at most 32 entries and 4,096 bytes. A repeat must match it.
-	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Fail at once with the conflict "oversubscribed", instead of waiting for other requests to decide whether a voyage
+	// or the account suffices. A repeat may change this field.
+	NoWait        bool `protobuf:"varint,7,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +372,13 @@ func (x *Booking) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *Booking) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
 }
 
 // SlotRequest reserves slots on a voyage.
@@ -1385,11 +1446,12 @@ func (x *VoyageQuote) GetQuantity() int64 {
 
 // BerthQuote names a window. A response sets booking_id if a committed booking holds it.
 type BerthQuote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Berth         string                 `protobuf:"bytes,2,opt,name=berth,proto3" json:"berth,omitempty"`
-	Window        int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
-	BookingId     string                 `protobuf:"bytes,4,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Berth  string                 `protobuf:"bytes,2,opt,name=berth,proto3" json:"berth,omitempty"`
+	Window int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
+	// A partner gets "(hidden)" for another's booking.
+	BookingId     string `protobuf:"bytes,4,opt,name=booking_id,json=bookingId,proto3" json:"booking_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2517,8 +2579,10 @@ type BookingChange struct {
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// 0 for the first change of each transaction.
 	IndexInTransaction uint32 `protobuf:"varint,9,opt,name=index_in_transaction,json=indexInTransaction,proto3" json:"index_in_transaction,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The name of the token whose request made the change. It is empty for an expiry by a timer, and without authentication.
+	Caller        string `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BookingChange) Reset() {
@@ -2614,6 +2678,13 @@ func (x *BookingChange) GetIndexInTransaction() uint32 {
 	return 0
 }
 
+func (x *BookingChange) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
 type ListBookingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2623,7 +2694,10 @@ type ListBookingsRequest struct {
 	// Bounds the bookings of the page. The default is 100, and the maximum 1,000.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The cursor of the previous page.
-	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string       `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Order  BookingOrder `protobuf:"varint,6,opt,name=order,proto3,enum=fencetx.freight.v1.BookingOrder" json:"order,omitempty"`
+	// Selects the bookings that have one of these, unless it is empty: COMMITTED, CANCELLED, RESERVED or EXPIRED.
+	Statuses      []BookingStatus `protobuf:"varint,7,rep,packed,name=statuses,proto3,enum=fencetx.freight.v1.BookingStatus" json:"statuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2693,9 +2767,157 @@ func (x *ListBookingsRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ListBookingsRequest) GetOrder() BookingOrder {
+	if x != nil {
+		return x.Order
+	}
+	return BookingOrder_BOOKING_ORDER_UNSPECIFIED
+}
+
+func (x *ListBookingsRequest) GetStatuses() []BookingStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+type ListVoyagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// The start of each voyage's ID.
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Bounds the voyages of the page. The default is 100, and the maximum 1,000.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The cursor of the previous page.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVoyagesRequest) Reset() {
+	*x = ListVoyagesRequest{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVoyagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVoyagesRequest) ProtoMessage() {}
+
+func (x *ListVoyagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVoyagesRequest.ProtoReflect.Descriptor instead.
+func (*ListVoyagesRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ListVoyagesRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ListVoyagesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListVoyagesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListVoyagesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ListVoyagesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the byte order of their IDs. Any page may have fewer than the limit, or none.
+	Voyages []*VoyageQuote `protobuf:"bytes,1,rep,name=voyages,proto3" json:"voyages,omitempty"`
+	// Empty after the last page.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The timestamp of the page's state.
+	Timestamp     int64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVoyagesResponse) Reset() {
+	*x = ListVoyagesResponse{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVoyagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVoyagesResponse) ProtoMessage() {}
+
+func (x *ListVoyagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVoyagesResponse.ProtoReflect.Descriptor instead.
+func (*ListVoyagesResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ListVoyagesResponse) GetVoyages() []*VoyageQuote {
+	if x != nil {
+		return x.Voyages
+	}
+	return nil
+}
+
+func (x *ListVoyagesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListVoyagesResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type ListBookingsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In an order that has no meaning and never changes. Any page may have fewer than the limit, or none.
+	// In the order of the request. Any page may have fewer than the limit, or none.
 	Bookings []*ListedBooking `protobuf:"bytes,1,rep,name=bookings,proto3" json:"bookings,omitempty"`
 	// Empty after the last page.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -2707,7 +2929,7 @@ type ListBookingsResponse struct {
 
 func (x *ListBookingsResponse) Reset() {
 	*x = ListBookingsResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2941,7 @@ func (x *ListBookingsResponse) String() string {
 func (*ListBookingsResponse) ProtoMessage() {}
 
 func (x *ListBookingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2954,7 @@ func (x *ListBookingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBookingsResponse.ProtoReflect.Descriptor instead.
 func (*ListBookingsResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListBookingsResponse) GetBookings() []*ListedBooking {
@@ -2770,7 +2992,7 @@ type ListedBooking struct {
 
 func (x *ListedBooking) Reset() {
 	*x = ListedBooking{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3004,7 @@ func (x *ListedBooking) String() string {
 func (*ListedBooking) ProtoMessage() {}
 
 func (x *ListedBooking) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3017,7 @@ func (x *ListedBooking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedBooking.ProtoReflect.Descriptor instead.
 func (*ListedBooking) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListedBooking) GetBooking() *Booking {
@@ -2848,7 +3070,7 @@ type FindFreeWindowsRequest struct {
 
 func (x *FindFreeWindowsRequest) Reset() {
 	*x = FindFreeWindowsRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3082,7 @@ func (x *FindFreeWindowsRequest) String() string {
 func (*FindFreeWindowsRequest) ProtoMessage() {}
 
 func (x *FindFreeWindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +3095,7 @@ func (x *FindFreeWindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindFreeWindowsRequest.ProtoReflect.Descriptor instead.
 func (*FindFreeWindowsRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindFreeWindowsRequest) GetSite() string {
@@ -2925,7 +3147,7 @@ type FindFreeWindowsResponse struct {
 
 func (x *FindFreeWindowsResponse) Reset() {
 	*x = FindFreeWindowsResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3159,7 @@ func (x *FindFreeWindowsResponse) String() string {
 func (*FindFreeWindowsResponse) ProtoMessage() {}
 
 func (x *FindFreeWindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3172,7 @@ func (x *FindFreeWindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindFreeWindowsResponse.ProtoReflect.Descriptor instead.
 func (*FindFreeWindowsResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindFreeWindowsResponse) GetWindows() []int64 {
@@ -2985,7 +3207,7 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1a\n" +
 	"\bquantity\x18\x04 \x01(\x03R\bquantity\x12(\n" +
 	"\rberth_request\x18\x05 \x01(\x05H\x00R\fberthRequest\x88\x01\x01B\x10\n" +
-	"\x0e_berth_request\"\xe6\x02\n" +
+	"\x0e_berth_request\"\xff\x02\n" +
 	"\aBooking\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x05slots\x18\x02 \x03(\v2\x1f.fencetx.freight.v1.SlotRequestR\x05slots\x128\n" +
@@ -2993,7 +3215,8 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\apayment\x18\x04 \x01(\v2\x1b.fencetx.freight.v1.PaymentR\apayment\x12\x1f\n" +
 	"\vskip_locked\x18\x05 \x01(\bR\n" +
 	"skipLocked\x12E\n" +
-	"\bmetadata\x18\x06 \x03(\v2).fencetx.freight.v1.Booking.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x06 \x03(\v2).fencetx.freight.v1.Booking.MetadataEntryR\bmetadata\x12\x17\n" +
+	"\ano_wait\x18\a \x01(\bR\x06noWait\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
@@ -3150,7 +3373,7 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x13ReadChangesResponse\x12;\n" +
 	"\achanges\x18\x01 \x03(\v2!.fencetx.freight.v1.BookingChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xca\x03\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xe2\x03\n" +
 	"\rBookingChange\x12\x1d\n" +
 	"\n" +
 	"booking_id\x18\x01 \x01(\tR\tbookingId\x129\n" +
@@ -3163,13 +3386,26 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\brevision\x18\a \x01(\x03R\brevision\x129\n" +
 	"\n" +
 	"expires_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x120\n" +
-	"\x14index_in_transaction\x18\t \x01(\rR\x12indexInTransaction\"\x89\x01\n" +
+	"\x14index_in_transaction\x18\t \x01(\rR\x12indexInTransaction\x12\x16\n" +
+	"\x06caller\x18\n" +
+	" \x01(\tR\x06caller\"\x80\x02\n" +
 	"\x13ListBookingsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06voyage\x18\x02 \x01(\tR\x06voyage\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\x8b\x01\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x126\n" +
+	"\x05order\x18\x06 \x01(\x0e2 .fencetx.freight.v1.BookingOrderR\x05order\x12=\n" +
+	"\bstatuses\x18\a \x03(\x0e2!.fencetx.freight.v1.BookingStatusR\bstatuses\"n\n" +
+	"\x12ListVoyagesRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x86\x01\n" +
+	"\x13ListVoyagesResponse\x129\n" +
+	"\avoyages\x18\x01 \x03(\v2\x1f.fencetx.freight.v1.VoyageQuoteR\avoyages\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x8b\x01\n" +
 	"\x14ListBookingsResponse\x12=\n" +
 	"\bbookings\x18\x01 \x03(\v2!.fencetx.freight.v1.ListedBookingR\bbookings\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
@@ -3207,8 +3443,11 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\x18REJECTION_CAUSE_SOLD_OUT\x10\x01\x12&\n" +
 	"\"REJECTION_CAUSE_INSUFFICIENT_FUNDS\x10\x02\x12 \n" +
 	"\x1cREJECTION_CAUSE_BERTHS_TAKEN\x10\x03\x12!\n" +
-	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x042\xc4\n" +
-	"\n" +
+	"\x1dREJECTION_CAUSE_BOOKING_ENDED\x10\x04*h\n" +
+	"\fBookingOrder\x12\x1d\n" +
+	"\x19BOOKING_ORDER_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17BOOKING_ORDER_ASCENDING\x10\x01\x12\x1c\n" +
+	"\x18BOOKING_ORDER_DESCENDING\x10\x022\xa4\v\n" +
 	"\x0eFreightService\x12I\n" +
 	"\x04Book\x12\x1f.fencetx.freight.v1.BookRequest\x1a .fencetx.freight.v1.BookResponse\x12[\n" +
 	"\n" +
@@ -3225,7 +3464,8 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\tAbortHold\x12$.fencetx.freight.v1.AbortHoldRequest\x1a%.fencetx.freight.v1.AbortHoldResponse\x12j\n" +
 	"\x0fAdjustInventory\x12*.fencetx.freight.v1.AdjustInventoryRequest\x1a+.fencetx.freight.v1.AdjustInventoryResponse\x12^\n" +
 	"\vReadChanges\x12&.fencetx.freight.v1.ReadChangesRequest\x1a'.fencetx.freight.v1.ReadChangesResponse\x12a\n" +
-	"\fListBookings\x12'.fencetx.freight.v1.ListBookingsRequest\x1a(.fencetx.freight.v1.ListBookingsResponse\x12j\n" +
+	"\fListBookings\x12'.fencetx.freight.v1.ListBookingsRequest\x1a(.fencetx.freight.v1.ListBookingsResponse\x12^\n" +
+	"\vListVoyages\x12&.fencetx.freight.v1.ListVoyagesRequest\x1a'.fencetx.freight.v1.ListVoyagesResponse\x12j\n" +
 	"\x0fFindFreeWindows\x12*.fencetx.freight.v1.FindFreeWindowsRequest\x1a+.fencetx.freight.v1.FindFreeWindowsResponseB7Z5github.com/galloway-freight/fencetx/freight/freightv1b\x06proto3"
 
 var (
@@ -3240,147 +3480,155 @@ func file_fencetx_freight_v1_freight_proto_rawDescGZIP() []byte {
 	return file_fencetx_freight_v1_freight_proto_rawDescData
 }
 
-var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(BookingStatus)(0),              // 0: fencetx.freight.v1.BookingStatus
 	(RejectionCause)(0),             // 1: fencetx.freight.v1.RejectionCause
-	(*Rejection)(nil),               // 2: fencetx.freight.v1.Rejection
-	(*Booking)(nil),                 // 3: fencetx.freight.v1.Booking
-	(*SlotRequest)(nil),             // 4: fencetx.freight.v1.SlotRequest
-	(*BerthRequest)(nil),            // 5: fencetx.freight.v1.BerthRequest
-	(*BerthWindow)(nil),             // 6: fencetx.freight.v1.BerthWindow
-	(*Payment)(nil),                 // 7: fencetx.freight.v1.Payment
-	(*BookRequest)(nil),             // 8: fencetx.freight.v1.BookRequest
-	(*BookResponse)(nil),            // 9: fencetx.freight.v1.BookResponse
-	(*GetBookingRequest)(nil),       // 10: fencetx.freight.v1.GetBookingRequest
-	(*GetBookingResponse)(nil),      // 11: fencetx.freight.v1.GetBookingResponse
-	(*AmendRequest)(nil),            // 12: fencetx.freight.v1.AmendRequest
-	(*AmendResponse)(nil),           // 13: fencetx.freight.v1.AmendResponse
-	(*ReserveRequest)(nil),          // 14: fencetx.freight.v1.ReserveRequest
-	(*ReserveResponse)(nil),         // 15: fencetx.freight.v1.ReserveResponse
-	(*ConfirmRequest)(nil),          // 16: fencetx.freight.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),         // 17: fencetx.freight.v1.ConfirmResponse
-	(*CancelRequest)(nil),           // 18: fencetx.freight.v1.CancelRequest
-	(*CancelResponse)(nil),          // 19: fencetx.freight.v1.CancelResponse
-	(*VoyageQuote)(nil),             // 20: fencetx.freight.v1.VoyageQuote
-	(*BerthQuote)(nil),              // 21: fencetx.freight.v1.BerthQuote
-	(*AccountQuote)(nil),            // 22: fencetx.freight.v1.AccountQuote
-	(*QuoteRequest)(nil),            // 23: fencetx.freight.v1.QuoteRequest
-	(*QuoteResponse)(nil),           // 24: fencetx.freight.v1.QuoteResponse
-	(*HoldRequest)(nil),             // 25: fencetx.freight.v1.HoldRequest
-	(*HoldResponse)(nil),            // 26: fencetx.freight.v1.HoldResponse
-	(*KeepAliveRequest)(nil),        // 27: fencetx.freight.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),       // 28: fencetx.freight.v1.KeepAliveResponse
-	(*HoldState)(nil),               // 29: fencetx.freight.v1.HoldState
-	(*CommitHoldRequest)(nil),       // 30: fencetx.freight.v1.CommitHoldRequest
-	(*CommitHoldResponse)(nil),      // 31: fencetx.freight.v1.CommitHoldResponse
-	(*AbortHoldRequest)(nil),        // 32: fencetx.freight.v1.AbortHoldRequest
-	(*AbortHoldResponse)(nil),       // 33: fencetx.freight.v1.AbortHoldResponse
-	(*InventoryChange)(nil),         // 34: fencetx.freight.v1.InventoryChange
-	(*AdjustInventoryRequest)(nil),  // 35: fencetx.freight.v1.AdjustInventoryRequest
-	(*AdjustInventoryResponse)(nil), // 36: fencetx.freight.v1.AdjustInventoryResponse
-	(*ReadChangesRequest)(nil),      // 37: fencetx.freight.v1.ReadChangesRequest
-	(*ReadChangesResponse)(nil),     // 38: fencetx.freight.v1.ReadChangesResponse
-	(*BookingChange)(nil),           // 39: fencetx.freight.v1.BookingChange
-	(*ListBookingsRequest)(nil),     // 40: fencetx.freight.v1.ListBookingsRequest
-	(*ListBookingsResponse)(nil),    // 41: fencetx.freight.v1.ListBookingsResponse
-	(*ListedBooking)(nil),           // 42: fencetx.freight.v1.ListedBooking
-	(*FindFreeWindowsRequest)(nil),  // 43: fencetx.freight.v1.FindFreeWindowsRequest
-	(*FindFreeWindowsResponse)(nil), // 44: fencetx.freight.v1.FindFreeWindowsResponse
-	nil,                             // 45: fencetx.freight.v1.Booking.MetadataEntry
-	(*timestamppb.Timestamp)(nil),   // 46: google.protobuf.Timestamp
+	(BookingOrder)(0),               // 2: fencetx.freight.v1.BookingOrder
+	(*Rejection)(nil),               // 3: fencetx.freight.v1.Rejection
+	(*Booking)(nil),                 // 4: fencetx.freight.v1.Booking
+	(*SlotRequest)(nil),             // 5: fencetx.freight.v1.SlotRequest
+	(*BerthRequest)(nil),            // 6: fencetx.freight.v1.BerthRequest
+	(*BerthWindow)(nil),             // 7: fencetx.freight.v1.BerthWindow
+	(*Payment)(nil),                 // 8: fencetx.freight.v1.Payment
+	(*BookRequest)(nil),             // 9: fencetx.freight.v1.BookRequest
+	(*BookResponse)(nil),            // 10: fencetx.freight.v1.BookResponse
+	(*GetBookingRequest)(nil),       // 11: fencetx.freight.v1.GetBookingRequest
+	(*GetBookingResponse)(nil),      // 12: fencetx.freight.v1.GetBookingResponse
+	(*AmendRequest)(nil),            // 13: fencetx.freight.v1.AmendRequest
+	(*AmendResponse)(nil),           // 14: fencetx.freight.v1.AmendResponse
+	(*ReserveRequest)(nil),          // 15: fencetx.freight.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 16: fencetx.freight.v1.ReserveResponse
+	(*ConfirmRequest)(nil),          // 17: fencetx.freight.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),         // 18: fencetx.freight.v1.ConfirmResponse
+	(*CancelRequest)(nil),           // 19: fencetx.freight.v1.CancelRequest
+	(*CancelResponse)(nil),          // 20: fencetx.freight.v1.CancelResponse
+	(*VoyageQuote)(nil),             // 21: fencetx.freight.v1.VoyageQuote
+	(*BerthQuote)(nil),              // 22: fencetx.freight.v1.BerthQuote
+	(*AccountQuote)(nil),            // 23: fencetx.freight.v1.AccountQuote
+	(*QuoteRequest)(nil),            // 24: fencetx.freight.v1.QuoteRequest
+	(*QuoteResponse)(nil),           // 25: fencetx.freight.v1.QuoteResponse
+	(*HoldRequest)(nil),             // 26: fencetx.freight.v1.HoldRequest
+	(*HoldResponse)(nil),            // 27: fencetx.freight.v1.HoldResponse
+	(*KeepAliveRequest)(nil),        // 28: fencetx.freight.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),       // 29: fencetx.freight.v1.KeepAliveResponse
+	(*HoldState)(nil),               // 30: fencetx.freight.v1.HoldState
+	(*CommitHoldRequest)(nil),       // 31: fencetx.freight.v1.CommitHoldRequest
+	(*CommitHoldResponse)(nil),      // 32: fencetx.freight.v1.CommitHoldResponse
+	(*AbortHoldRequest)(nil),        // 33: fencetx.freight.v1.AbortHoldRequest
+	(*AbortHoldResponse)(nil),       // 34: fencetx.freight.v1.AbortHoldResponse
+	(*InventoryChange)(nil),         // 35: fencetx.freight.v1.InventoryChange
+	(*AdjustInventoryRequest)(nil),  // 36: fencetx.freight.v1.AdjustInventoryRequest
+	(*AdjustInventoryResponse)(nil), // 37: fencetx.freight.v1.AdjustInventoryResponse
+	(*ReadChangesRequest)(nil),      // 38: fencetx.freight.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil),     // 39: fencetx.freight.v1.ReadChangesResponse
+	(*BookingChange)(nil),           // 40: fencetx.freight.v1.BookingChange
+	(*ListBookingsRequest)(nil),     // 41: fencetx.freight.v1.ListBookingsRequest
+	(*ListVoyagesRequest)(nil),      // 42: fencetx.freight.v1.ListVoyagesRequest
+	(*ListVoyagesResponse)(nil),     // 43: fencetx.freight.v1.ListVoyagesResponse
+	(*ListBookingsResponse)(nil),    // 44: fencetx.freight.v1.ListBookingsResponse
+	(*ListedBooking)(nil),           // 45: fencetx.freight.v1.ListedBooking
+	(*FindFreeWindowsRequest)(nil),  // 46: fencetx.freight.v1.FindFreeWindowsRequest
+	(*FindFreeWindowsResponse)(nil), // 47: fencetx.freight.v1.FindFreeWindowsResponse
+	nil,                             // 48: fencetx.freight.v1.Booking.MetadataEntry
+	(*timestamppb.Timestamp)(nil),   // 49: google.protobuf.Timestamp
 }
 var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	1,  // 0: fencetx.freight.v1.Rejection.cause:type_name -> fencetx.freight.v1.RejectionCause
-	4,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
-	5,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
-	7,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
-	45, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
-	6,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
-	3,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
+	5,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
+	6,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
+	8,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
+	48, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
+	7,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
+	4,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 7: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 8: fencetx.freight.v1.BookResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	2,  // 9: fencetx.freight.v1.BookResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	7,  // 8: fencetx.freight.v1.BookResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 9: fencetx.freight.v1.BookResponse.rejection:type_name -> fencetx.freight.v1.Rejection
 	0,  // 10: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	3,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
-	46, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
-	3,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
+	7,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	4,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
+	49, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 15: fencetx.freight.v1.AmendResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	2,  // 17: fencetx.freight.v1.AmendResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	3,  // 18: fencetx.freight.v1.ReserveRequest.booking:type_name -> fencetx.freight.v1.Booking
+	7,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 17: fencetx.freight.v1.AmendResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	4,  // 18: fencetx.freight.v1.ReserveRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 19: fencetx.freight.v1.ReserveResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 20: fencetx.freight.v1.ReserveResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	2,  // 21: fencetx.freight.v1.ReserveResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	46, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	7,  // 20: fencetx.freight.v1.ReserveResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 21: fencetx.freight.v1.ReserveResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	49, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 23: fencetx.freight.v1.ConfirmResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	0,  // 24: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	20, // 25: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	21, // 26: fencetx.freight.v1.QuoteRequest.berths:type_name -> fencetx.freight.v1.BerthQuote
-	22, // 27: fencetx.freight.v1.QuoteRequest.accounts:type_name -> fencetx.freight.v1.AccountQuote
-	20, // 28: fencetx.freight.v1.QuoteResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	21, // 29: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
-	22, // 30: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
-	3,  // 31: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
+	21, // 25: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	22, // 26: fencetx.freight.v1.QuoteRequest.berths:type_name -> fencetx.freight.v1.BerthQuote
+	23, // 27: fencetx.freight.v1.QuoteRequest.accounts:type_name -> fencetx.freight.v1.AccountQuote
+	21, // 28: fencetx.freight.v1.QuoteResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	22, // 29: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
+	23, // 30: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
+	4,  // 31: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 32: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 33: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	2,  // 34: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	29, // 35: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
-	29, // 36: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
+	7,  // 33: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 34: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	30, // 35: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
+	30, // 36: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
 	0,  // 37: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
 	0,  // 38: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	0,  // 39: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	34, // 40: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
+	35, // 40: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
 	0,  // 41: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	2,  // 42: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	39, // 43: fencetx.freight.v1.ReadChangesResponse.changes:type_name -> fencetx.freight.v1.BookingChange
+	3,  // 42: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	40, // 43: fencetx.freight.v1.ReadChangesResponse.changes:type_name -> fencetx.freight.v1.BookingChange
 	0,  // 44: fencetx.freight.v1.BookingChange.status:type_name -> fencetx.freight.v1.BookingStatus
-	3,  // 45: fencetx.freight.v1.BookingChange.booking:type_name -> fencetx.freight.v1.Booking
-	6,  // 46: fencetx.freight.v1.BookingChange.berths:type_name -> fencetx.freight.v1.BerthWindow
-	46, // 47: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
-	46, // 48: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
-	42, // 49: fencetx.freight.v1.ListBookingsResponse.bookings:type_name -> fencetx.freight.v1.ListedBooking
-	3,  // 50: fencetx.freight.v1.ListedBooking.booking:type_name -> fencetx.freight.v1.Booking
-	0,  // 51: fencetx.freight.v1.ListedBooking.status:type_name -> fencetx.freight.v1.BookingStatus
-	6,  // 52: fencetx.freight.v1.ListedBooking.berths:type_name -> fencetx.freight.v1.BerthWindow
-	46, // 53: fencetx.freight.v1.ListedBooking.expires_at:type_name -> google.protobuf.Timestamp
-	8,  // 54: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
-	10, // 55: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
-	18, // 56: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
-	12, // 57: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
-	14, // 58: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
-	16, // 59: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
-	23, // 60: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
-	25, // 61: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
-	27, // 62: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
-	30, // 63: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
-	32, // 64: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
-	35, // 65: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
-	37, // 66: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
-	40, // 67: fencetx.freight.v1.FreightService.ListBookings:input_type -> fencetx.freight.v1.ListBookingsRequest
-	43, // 68: fencetx.freight.v1.FreightService.FindFreeWindows:input_type -> fencetx.freight.v1.FindFreeWindowsRequest
-	9,  // 69: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
-	11, // 70: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
-	19, // 71: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
-	13, // 72: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
-	15, // 73: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
-	17, // 74: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
-	24, // 75: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
-	26, // 76: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
-	28, // 77: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
-	31, // 78: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
-	33, // 79: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
-	36, // 80: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
-	38, // 81: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
-	41, // 82: fencetx.freight.v1.FreightService.ListBookings:output_type -> fencetx.freight.v1.ListBookingsResponse
-	44, // 83: fencetx.freight.v1.FreightService.FindFreeWindows:output_type -> fencetx.freight.v1.FindFreeWindowsResponse
-	69, // [69:84] is the sub-list for method output_type
-	54, // [54:69] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	4,  // 45: fencetx.freight.v1.BookingChange.booking:type_name -> fencetx.freight.v1.Booking
+	7,  // 46: fencetx.freight.v1.BookingChange.berths:type_name -> fencetx.freight.v1.BerthWindow
+	49, // 47: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
+	49, // 48: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 49: fencetx.freight.v1.ListBookingsRequest.order:type_name -> fencetx.freight.v1.BookingOrder
+	0,  // 50: fencetx.freight.v1.ListBookingsRequest.statuses:type_name -> fencetx.freight.v1.BookingStatus
+	21, // 51: fencetx.freight.v1.ListVoyagesResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	45, // 52: fencetx.freight.v1.ListBookingsResponse.bookings:type_name -> fencetx.freight.v1.ListedBooking
+	4,  // 53: fencetx.freight.v1.ListedBooking.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 54: fencetx.freight.v1.ListedBooking.status:type_name -> fencetx.freight.v1.BookingStatus
+	7,  // 55: fencetx.freight.v1.ListedBooking.berths:type_name -> fencetx.freight.v1.BerthWindow
+	49, // 56: fencetx.freight.v1.ListedBooking.expires_at:type_name -> google.protobuf.Timestamp
+	9,  // 57: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
+	11, // 58: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
+	19, // 59: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
+	13, // 60: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
+	15, // 61: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
+	17, // 62: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
+	24, // 63: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
+	26, // 64: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
+	28, // 65: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
+	31, // 66: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
+	33, // 67: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
+	36, // 68: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
+	38, // 69: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
+	41, // 70: fencetx.freight.v1.FreightService.ListBookings:input_type -> fencetx.freight.v1.ListBookingsRequest
+	42, // 71: fencetx.freight.v1.FreightService.ListVoyages:input_type -> fencetx.freight.v1.ListVoyagesRequest
+	46, // 72: fencetx.freight.v1.FreightService.FindFreeWindows:input_type -> fencetx.freight.v1.FindFreeWindowsRequest
+	10, // 73: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
+	12, // 74: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
+	20, // 75: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
+	14, // 76: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
+	16, // 77: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
+	18, // 78: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
+	25, // 79: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
+	27, // 80: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
+	29, // 81: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
+	32, // 82: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
+	34, // 83: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
+	37, // 84: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
+	39, // 85: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
+	44, // 86: fencetx.freight.v1.FreightService.ListBookings:output_type -> fencetx.freight.v1.ListBookingsResponse
+	43, // 87: fencetx.freight.v1.FreightService.ListVoyages:output_type -> fencetx.freight.v1.ListVoyagesResponse
+	47, // 88: fencetx.freight.v1.FreightService.FindFreeWindows:output_type -> fencetx.freight.v1.FindFreeWindowsResponse
+	73, // [73:89] is the sub-list for method output_type
+	57, // [57:73] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_freight_v1_freight_proto_init() }
@@ -3396,8 +3644,8 @@ func file_fencetx_freight_v1_freight_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_freight_v1_freight_proto_rawDesc), len(file_fencetx_freight_v1_freight_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   44,
+			NumEnums:      3,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

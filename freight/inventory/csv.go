@@ -115,7 +115,8 @@ func findHeader(text *bufio.Reader) (header, error) {
 			break
 		}
 	}
-	return header{}, &LineError{1, fmt.Errorf("expected a JSON object on each line, or a CSV header with the columns kind, site, id and quantity in the first %d lines", maxHeaderLine)}
+	return header{}, &LineError{1,
+		fmt.Errorf("expected a JSON object on each line, or a CSV header with the columns kind, site, id and quantity in the first %d lines", maxHeaderLine)}
 }
 
 func checkColumns(line int, names []string, columns header) error {

@@ -32,6 +32,8 @@ type Client struct {
 	service adminv1.AdminServiceClient
 
 	directory adminv1.DirectoryServiceClient
+	access    adminv1.AccessServiceClient
+	backup    adminv1.BackupServiceClient
 	// hasAnswered reports that an earlier request has succeeded.
 	hasAnswered atomic.Bool
 }
@@ -51,6 +53,8 @@ func NewClientWith(httpClient *http.Client, url string) *Client {
 	// A compressor allocates about a megabyte, which would dominate the cost of a status request.
 	withoutGzip := connect.WithAcceptCompression("gzip", nil, nil)
 	return &Client{url: url, service: adminv1.NewAdminServiceClient(httpClient, url, withoutGzip),
+		backup:    adminv1.NewBackupServiceClient(httpClient, url, withoutGzip),
+		access:    adminv1.NewAccessServiceClient(httpClient, url, withoutGzip),
 		directory: adminv1.NewDirectoryServiceClient(httpClient, url, withoutGzip)}
 }
 
@@ -129,10 +133,11 @@ func (c *Client) convertError(err error) error {
 		return txerror.New(txerror.Unauthenticated, "%s", message)
 	case connect.CodePermissionDenied:
 		return txerror.New(txerror.PermissionDenied, "%s", message)
-	case connect.CodeCanceled:
-		return txerror.New(txerror.Canceled, "%s", message)
 	}
 	switch {
+	case errors.Is(err, context.Canceled):
+		// The library also gives a reset connection the code canceled, so the code does not show a cancellation.
+		return txerror.New(txerror.Canceled, "%s", message)
 	case connect.CodeOf(err) == connect.CodeDeadlineExceeded && (c.hasAnswered.Load() || connect.IsWireError(err)):
 		return txerror.NewTimeout(txerror.Unavailable, "the timeout ended before the operation had finished: %s", message)
 	case connect.IsWireError(err):

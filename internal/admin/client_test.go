@@ -4,11 +4,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 )
+
+// A proxy resets each connection until its node runs.
+func TestBootstrapRetriesAfterConnectionReset(t *testing.T) {
+	var requestCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) > 2 {
+			w.Header().Set("Content-Type", "application/proto")
+			return
+		}
+		connection, _, err := http.NewResponseController(w).Hijack()
+		if err == nil {
+			err = errors.Join(connection.(*net.TCPConn).SetLinger(0), connection.Close())
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}))
+	defer proxy.Close()
+	if _, err := NewClient(proxy.URL).Bootstrap(t.Context(), func(string) {}); err != nil {
+		t.Errorf("Bootstrap fails with %v after %d requests, expected success at the third", err, requestCount.Load())
+	}
+}
 
 func TestErrorBlamesOnlyNodeThatHasNotAnswered(t *testing.T) {
 	timeout := connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)

@@ -27,6 +27,8 @@ const (
 type Cluster struct {
 	*config.Cluster
 	HTTPClient *http.Client
+	// delegatedNodes, unless nil, replaces the nodes that gatherBySite would ask.
+	delegatedNodes []ident.NodeID
 }
 
 // GatherClusterStatus asks every node of cluster for its status, in parallel.

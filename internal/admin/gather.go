@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -33,20 +34,25 @@ type coveredResponse interface{ GetCoverage() *adminv1.Coverage }
 // gatherResponses sends a request to each of nodes in parallel, and passes the responses to merge one at a time.
 func gatherResponses[Response coveredResponse](ctx context.Context, cluster Cluster, nodes []ident.NodeID,
 	send func(context.Context, *Client, *adminv1.Target) (Response, error), merge func(Response)) *adminv1.Coverage {
+	return gatherWithTimeout(ctx, cluster, nodes, nodeTimeout, send, merge)
+}
+
+func gatherWithTimeout[Response coveredResponse](ctx context.Context, cluster Cluster, nodes []ident.NodeID, timeout time.Duration,
+	send func(context.Context, *Client, *adminv1.Target) (Response, error), merge func(Response)) *adminv1.Coverage {
 	coverage := &adminv1.Coverage{}
 	var mutex sync.Mutex
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequests)
 	for _, id := range nodes {
 		requests.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			member := cluster.GetMember(id)
 			response, err := send(ctx, NewClientWith(cluster.HTTPClient, member.GetClientURL()), &adminv1.Target{ClusterId: cluster.ID, Node: member.Name})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				addUnreachable(coverage, member.Name)
+				AddUnreachable(coverage, member.Name)
 			} else {
 				coverage.IsTruncated = coverage.IsTruncated || response.GetCoverage().GetIsTruncated()
 				merge(response)
@@ -58,7 +64,8 @@ func gatherResponses[Response coveredResponse](ctx context.Context, cluster Clus
 	return coverage
 }
 
-func addUnreachable(coverage *adminv1.Coverage, name string) {
+// AddUnreachable adds the node called name to coverage.
+func AddUnreachable(coverage *adminv1.Coverage, name string) {
 	coverage.UnreachableCount++
 	index, _ := slices.BinarySearch(coverage.UnreachableNodes, name)
 	names := slices.Insert(coverage.UnreachableNodes, index, name)
@@ -95,36 +102,47 @@ func MergeTransactions(result *adminv1.ListTransactionsResponse, transactions []
 	}
 }
 
-// GatherTransactions lists the limit oldest transactions. The cluster's status selects the nodes to ask
-// and tells each which of its lock holders are orphans.
-func GatherTransactions(ctx context.Context, cluster Cluster, limit int, isOrphansOnly bool) *adminv1.ListTransactionsResponse {
-	status := GatherClusterStatus(ctx, cluster)
-	leaderTerms, requests := findLeaderTerms(status.Nodes), map[string]*adminv1.ListTransactionsRequest{}
-	for _, node := range status.Nodes {
-		request := &adminv1.ListTransactionsRequest{Limit: uint32(limit), OrphansOnly: isOrphansOnly}
-		for _, usage := range node.Coordinators {
-			if leaderTerms.isOrphaned(usage) && usage.LockHolders > 0 {
-				request.OrphanedTerms = append(request.OrphanedTerms, &adminv1.CoordinatorTerm{CoordinatorId: usage.CoordinatorId, Term: usage.Term})
-			}
-			if len(request.OrphanedTerms) > 0 || usage.InDoubt > 0 || usage.Roots > 0 && !isOrphansOnly {
-				requests[node.Name] = request
-			}
-		}
+// GatherTransactions lists the request.Limit oldest transactions. Unless cluster is a delegation, its status selects
+// the nodes to ask and tells them which lock holders are orphans.
+func GatherTransactions(ctx context.Context, cluster Cluster, request *adminv1.ListTransactionsRequest) *adminv1.ListTransactionsResponse {
+	var status *adminv1.ClusterStatus
+	var nodes []ident.NodeID
+	if request = proto.CloneOf(request); cluster.delegatedNodes == nil {
+		status = GatherClusterStatus(ctx, cluster)
+		nodes, request.OrphanedTerms = selectTransactionHosts(cluster, status, request.OrphansOnly)
 	}
 	result := &adminv1.ListTransactionsResponse{}
-	nodes := slices.DeleteFunc(listNodes(cluster), func(id ident.NodeID) bool { return requests[cluster.GetMember(id).Name] == nil })
-	coverage := gatherResponses(ctx, cluster, nodes, func(ctx context.Context, client *Client, target *adminv1.Target) (*adminv1.ListTransactionsResponse, error) {
-		requests[target.Node].Target = target
-		return client.ListTransactions(ctx, requests[target.Node])
+	coverage := gatherBySite(ctx, cluster, nodes, func(ctx context.Context, client *Client, target *adminv1.Target) (*adminv1.ListTransactionsResponse, error) {
+		targeted := proto.CloneOf(request)
+		targeted.Target = target
+		return client.ListTransactions(ctx, targeted)
 	}, func(response *adminv1.ListTransactionsResponse) {
-		MergeTransactions(result, response.Transactions, limit)
+		MergeTransactions(result, response.Transactions, int(request.Limit))
 	})
-	for _, node := range status.UnreachableNodes {
-		addUnreachable(coverage, node.Name)
+	for _, node := range status.GetUnreachableNodes() {
+		AddUnreachable(coverage, node.Name)
 	}
 	coverage.IsTruncated = coverage.IsTruncated || result.Coverage.GetIsTruncated()
 	result.Coverage = coverage
 	return result
+}
+
+// selectTransactionHosts returns the nodes that have a transaction to list, and the terms whose lock holders are orphans.
+func selectTransactionHosts(cluster Cluster, status *adminv1.ClusterStatus, isOrphansOnly bool) (nodes []ident.NodeID, orphanedTerms []*adminv1.CoordinatorTerm) {
+	leaderTerms, isHost, isListed := findLeaderTerms(status.Nodes), map[string]bool{}, map[[2]uint32]bool{}
+	for _, node := range status.Nodes {
+		for _, usage := range node.Coordinators {
+			hasOrphans := leaderTerms.isOrphaned(usage) && usage.LockHolders > 0
+			if term := [2]uint32{usage.CoordinatorId, usage.Term}; hasOrphans && !isListed[term] {
+				isListed[term] = true
+				orphanedTerms = append(orphanedTerms, &adminv1.CoordinatorTerm{CoordinatorId: usage.CoordinatorId, Term: usage.Term})
+			}
+			if hasOrphans || usage.InDoubt > 0 || usage.Roots > 0 && !isOrphansOnly {
+				isHost[node.Name] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(listNodes(cluster), func(id ident.NodeID) bool { return !isHost[cluster.GetMember(id).Name] }), orphanedTerms
 }
 
 func listNodes(cluster Cluster) (ids []ident.NodeID) {
@@ -153,7 +171,7 @@ func ComparePaths(left, right string) int {
 // GatherTransaction asks every node for its part of the transaction id, because an orphan's root no longer names them.
 func GatherTransaction(ctx context.Context, cluster Cluster, id ident.TransactionID) *adminv1.GetTransactionResponse {
 	result, isTruncated := &adminv1.GetTransactionResponse{}, false
-	result.Coverage = gatherResponses(ctx, cluster, listNodes(cluster), func(ctx context.Context, client *Client, target *adminv1.Target) (*adminv1.GetTransactionResponse, error) {
+	result.Coverage = gatherBySite(ctx, cluster, listNodes(cluster), func(ctx context.Context, client *Client, target *adminv1.Target) (*adminv1.GetTransactionResponse, error) {
 		return client.GetTransaction(ctx, &adminv1.GetTransactionRequest{Target: target, Id: id.String()})
 	}, func(response *adminv1.GetTransactionResponse) {
 		result.Root, result.Holders = cmp.Or(result.Root, response.Root), append(result.Holders, response.Holders...)
@@ -190,7 +208,7 @@ func mergeActivities(activities []*adminv1.Activity) []*adminv1.Activity {
 // GatherLocks sends request to the replicas of shards, and so needs to know no leader.
 func GatherLocks(ctx context.Context, cluster Cluster, request *adminv1.GetLocksRequest, shards []ident.GroupID) *adminv1.GetLocksResponse {
 	result, isTruncated, isAnswered := &adminv1.GetLocksResponse{}, false, map[string]bool{}
-	result.Coverage = gatherResponses(ctx, cluster, listReplicas(cluster, shards...), func(ctx context.Context, client *Client, target *adminv1.Target) (*adminv1.GetLocksResponse, error) {
+	result.Coverage = gatherBySite(ctx, cluster, listReplicas(cluster, shards...), func(ctx context.Context, client *Client, target *adminv1.Target) (*adminv1.GetLocksResponse, error) {
 		targeted := proto.CloneOf(request)
 		targeted.Target = target
 		return client.GetLocks(ctx, targeted)

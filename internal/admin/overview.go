@@ -22,8 +22,9 @@ const (
 	// historyLength is the number of refresh intervals for which samples are kept.
 	historyLength = 120
 	// maxRateIntervals is the number of refresh intervals between two gathers above which no rate is derived.
-	maxRateIntervals = 10
-	maxProblems      = 50
+	maxRateIntervals                      = 10
+	maxProblems                           = 50
+	maxShardLoads, maxBalancingOperations = 200, 50
 	// MaxHotRecords bounds the hot records of a node and of an overview.
 	MaxHotRecords = 10
 )
@@ -65,6 +66,9 @@ func (m *Monitor) GetOverview() *adminv1.Overview {
 	overview.Samples = slices.DeleteFunc(slices.Concat(m.overview.GetSamples(), []*adminv1.Sample{sample}), func(old *adminv1.Sample) bool {
 		return math.Abs(sample.UnixSeconds-old.UnixSeconds) > historyLength*m.interval.Seconds()
 	})
+	overview.ApplicationVersions = ListApplicationVersions(status.Nodes)
+	overview.ShardLoads = ListShardLoads(status.Nodes, maxShardLoads)
+	overview.BalancingOperations = ListBalancingOperations(status.Nodes, maxBalancingOperations)
 	problems := listProblems(status)
 	overview.Problems, overview.ProblemCount = problems[:min(len(problems), maxProblems)], uint32(len(problems))
 	m.overview, m.previous = overview, make(map[string]*adminv1.NodeStatus, len(status.Nodes))

@@ -102,6 +102,10 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 			if replica.HasBlankQuorum && node.Instance != "" {
 				bySubject[replica.Group] = replica.Group + " waits for the recover command, because most of its voters have lost their data"
 			}
+			if replica.AwaitsTopology {
+				bySubject[replica.Group] = fmt.Sprintf("%s does not serve, because it has a transaction of a site that node %s does not know; "+
+					"restart any node with the deployment's current cluster.toml", replica.Group, node.Name)
+			}
 			if replica.Loss != nil && replica.Role != roleLearner && replica.Role != roleDisputed {
 				bySubject[replica.Group] = fmt.Sprintf("%s refuses service until the recover command accepts that %s",
 					replica.Group, DescribeLoss(replica.LogTime, replica.Loss))

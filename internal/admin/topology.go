@@ -23,6 +23,10 @@ func EncodeChange(change topology.Change) *adminv1.TopologyChange {
 	if change.Kind == topology.ChangeRecordVoters {
 		message.Voters = change.Voters[:]
 	}
+	if change.MovesRecords() {
+		message.Move = &adminv1.RecordMove{Target: change.Move.Target, Lower: change.Move.Lower, Upper: change.Move.Upper,
+			LowerPartition: change.Move.LowerPartition, UpperPartition: change.Move.UpperPartition}
+	}
 	if change.HasCreators() {
 		message.Creators = container.ConvertSlice(change.Creators[:], EncodeCreator)
 	}
@@ -45,6 +49,9 @@ func DecodeCreator(message *adminv1.Creator) topology.Creator {
 func DecodeChange(message *adminv1.TopologyChange) (topology.Change, error) {
 	change := topology.Change{Kind: topology.ChangeKind(message.GetKind()), Node: message.GetNode(), Group: message.GetGroup(), Site: message.GetSite(),
 		PeerAddress: message.GetPeerAddress(), ClientAddress: message.GetClientAddress(), ShardCount: message.GetShardCount(), CoordinatorCount: message.GetCoordinatorCount()}
+	move := message.GetMove()
+	change.Move = topology.RecordMove{Target: move.GetTarget(), Lower: move.GetLower(), Upper: move.GetUpper(),
+		LowerPartition: move.GetLowerPartition(), UpperPartition: move.GetUpperPartition()}
 	if sites := message.GetReplicaSites(); copy(change.ReplicaSites[:], sites) < len(sites) {
 		return change, fmt.Errorf("replica_sites has %d elements, expected %d", len(sites), len(change.ReplicaSites))
 	}

@@ -1,4 +1,4 @@
-// Package archivefile writes the files of an archive. docs/formats.md describes them.
+// Package archivefile writes the files of an archive. docs/reference/formats.md describes them.
 //
 // Invariant: a record is freed only while a synced file with the right digest has its document, and a document leaves
 // the files only on proof that its segment has not freed that record and never will.

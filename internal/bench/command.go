@@ -81,7 +81,8 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&o.maxInFlight, "max-in-flight", 200_000, "operations in flight beyond which arrivals count as failed")
 	flags.Float64Var(&o.scale, "scale", 1, "factor on a scenario's number of open bookings")
 	flags.StringVar(&o.fault, "fault", "", "kill, pause, cut-off or cut-off-site (default kill; cut-off with --url); in slow-node: "+
-		strings.Join(scenarios["slow-node"].faults, ", ")+"; in congestion: "+strings.Join(scenarios["congestion"].faults, ", "))
+		strings.Join(scenarios["slow-node"].faults, ", ")+"; in double-fault: "+strings.Join(scenarios["double-fault"].faults, ", ")+
+		"; in congestion: "+strings.Join(scenarios["congestion"].faults, ", "))
 	flags.DurationVar(&o.faultDuration, "fault-duration", 0, "length of the fault in congestion (default a sixth of --duration, at most 10s)")
 	flags.Float64Var(&o.linkHeadroom, "link-headroom", 1.3, "each node's byte rate in congestion, as a multiple of what the load needs; 0 for no limit")
 	flags.StringSliceVar(&o.faultKinds, "faults", nil, "`kinds` of faults in the scenario faults, or none (default all of "+strings.Join(faults.ListKinds(true), ", ")+")")

@@ -244,7 +244,8 @@ func TestDiscrepancyGivesAFailureExitCode(t *testing.T) {
 	if err := <-restocker; err != nil {
 		t.Fatal(err)
 	}
-	if exitCode != cli.ExitFailure || !strings.Contains(stdout, `"verified":false`) || !strings.Contains(stderr, "V1") {
+	if exitCode != cli.ExitFailure || !strings.Contains(stdout, `"verified":false`) || !strings.Contains(stdout, `"outcome":"differs"`) ||
+		!strings.Contains(stderr, "V1") {
 		t.Errorf("exit code %d, expected %d with a discrepancy for V1\n%s%s", exitCode, cli.ExitFailure, stdout, stderr)
 	}
 }

@@ -95,12 +95,13 @@ func (d *scenarioDetails) addHealthyCounts(counts measure.Counts) {
 	d.HealthyRetryCount += counts.Retries
 }
 
-// finishCriteria adds the verification to the required column. A goal is met only together with that column.
+// finishCriteria adds the validity of the run and its verification to the required column. A goal is met only together with that column.
 func (r *report) finishCriteria() {
 	d := r.Details
 	if d == nil {
 		return
 	}
+	d.addCriterion(columnRequired, fmt.Sprintf("generator lag at most %v at p99", measure.MaxLag), !r.IsVoid, "%.1f ms", r.Lag.P99)
 	d.addCriterion(columnRequired, "final state verified", r.IsVerified, "%t", r.IsVerified)
 	slices.SortStableFunc(d.Criteria, func(left, right criterion) int { return strings.Compare(right.Column, left.Column) })
 	d.MeetsRequired = !slices.ContainsFunc(d.Criteria, func(c criterion) bool { return !c.IsMet && c.Column == columnRequired })

@@ -10,10 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/bench/ledger"
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
-	"github.com/galloway-freight/fencetx/internal/verify"
 )
 
 // report is the result of a run. The top-level latencies and ratios are those of bookings.
@@ -95,14 +93,6 @@ func newTraffic(totals testbed.Totals) traffic {
 func (t traffic) formatText() string {
 	return fmt.Sprintf("%d messages, %.1f MB; extensions are %s of messages and %s of bytes",
 		t.Messages, float64(t.Bytes)/1e6, formatRatio(t.ExtensionMessageRatio), formatRatio(t.ExtensionByteRatio))
-}
-
-type verification struct {
-	ledger.Verdict
-	ResolvedCount int `json:"resolved_outcomes"`
-	// History is the check of the run's history, in the scenario that makes one.
-	History  *verify.Report `json:"history,omitempty"`
-	Duration float64        `json:"duration_s"`
 }
 
 // timelineRow describes one second from Time, which counts from the start of the warm-up.
@@ -251,6 +241,9 @@ func (r *report) formatText() string {
 	checked := r.Verification
 	text.addLine("verified\t%t: %d bookings, %d windows and %d counters checked in %.1f s, %d unknown outcomes resolved",
 		r.IsVerified, checked.BookingCount, checked.WindowCount, checked.CounterCount, checked.Duration, checked.ResolvedCount)
+	if checked.Error != "" {
+		text.addLine("verification\t%s: %s", checked.Outcome, strings.ReplaceAll(checked.Error, "\n", "; "))
+	}
 	for _, discrepancy := range checked.Discrepancies {
 		text.addLine("discrepancy\t%s", discrepancy)
 	}

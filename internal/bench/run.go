@@ -348,35 +348,6 @@ func (r *run) waitUntil(ctx context.Context, at time.Duration) error {
 	return nil
 }
 
-func (r *run) verifyState(ctx context.Context) error {
-	r.progress.Print("verifying")
-	start := time.Now()
-	verification := &r.report.Verification
-	r.ledger.BookingReaders = r.listBookingReaders()
-	resolvedCount, err := r.driver.ResolveOutcomes(ctx)
-	verification.ResolvedCount += resolvedCount
-	err = errors.Join(err, r.finishConsumers())
-	if err == nil {
-		verification.Verdict, err = r.ledger.Verify(ctx, r.clients, r.history)
-	}
-	if err == nil {
-		err = r.getArchiveSpec().Verify(ctx, r.clients[0], r.storedBookingCount)
-	}
-	verification.Duration = time.Since(start).Seconds()
-	if err == nil && verification.DiscrepancyCount > 0 {
-		err = fmt.Errorf("%d discrepancies; the first: %s", verification.DiscrepancyCount, verification.Discrepancies[0])
-	}
-	if r.scenario == scenarioFaults {
-		err = errors.Join(err, r.verifyHistory(ctx))
-	}
-	if err != nil {
-		r.isDataKept = r.isDataKept || ctx.Err() == nil
-		return fmt.Errorf("verification failed: %w", err)
-	}
-	r.report.IsVerified = true
-	return nil
-}
-
 // releaseResources also reports the local nodes that ended unexpectedly, and then keeps their logs.
 func (r *run) releaseResources(isInterrupted bool) (err error) {
 	r.cancelConsumers()

@@ -55,6 +55,7 @@ var scenarios = addWorkloadScenarios(map[string]scenario{
 	scenarioFaults:      {adjustPlan: planFaults, needsFaults: true},
 	"node-rebuild":      {adjustPlan: planNodeRebuild},
 	"rolling-restart":   {adjustPlan: planRollingRestart},
+	"double-fault":      {adjustPlan: planDoubleFault, faults: []string{faultRestartOne, faultRestartAll}},
 	"overload":          {adjustPlan: planOverload, isSaturating: true},
 	"idle":              {adjustPlan: planIdle, workload: workloadPlain},
 })

@@ -76,7 +76,7 @@ func newCrash(r *run) (*crash, error) {
 func planCoordinatorCrash(r *run) error {
 	c, err := newCrash(r)
 	r.plan.evaluateResults = func(timelines measure.Timelines) {
-		c.evaluateCleanup(timelines)
+		c.evaluateCleanup(timelines, goalCleanupTime)
 		// Only deadlines free the locks of a coordinator that is cut off, so only the cleanup bound applies.
 		if r.fault == faultKill || r.fault == faultPause {
 			details := r.report.Details
@@ -150,7 +150,7 @@ func (c *crash) newProbeStream() driver.Stream {
 		})}
 }
 
-func (c *crash) evaluateCleanup(timelines measure.Timelines) {
+func (c *crash) evaluateCleanup(timelines measure.Timelines, goalTime time.Duration) {
 	details, holders := c.report.Details, c.plan.spec.Holders
 	details.BaselineGoodput = timelines.Bookings.GetGoodput(c.getTime(0), c.getTime(crashOpeningStart))
 	details.DisturbedGoodput = timelines.Bookings.GetGoodput(c.start, c.getTime(1))
@@ -168,13 +168,14 @@ func (c *crash) evaluateCleanup(timelines measure.Timelines) {
 	details.addTimeCriterion(columnRequired, "last lock free", details.Cleanup.LastLockRelease, requiredCleanupTime)
 	details.addTimeCriterion(columnRequired, "last activity stopped", details.Cleanup.LastActivityStop, requiredCleanupTime)
 	if c.fault == faultKill {
-		details.addTimeCriterion(columnGoal, "last lock free", details.Cleanup.LastLockRelease, goalCleanupTime)
+		details.addTimeCriterion(columnGoal, "last lock free", details.Cleanup.LastLockRelease, goalTime)
 	}
 }
 
 const (
-	nodesPerSkewedNode = 10
-	driftPPM           = 10_000
+	nodesPerSkewedNode    = 10
+	driftPPM              = 10_000
+	goalSkewedCleanupTime = time.Second
 )
 
 // clockSkew is a crash that follows clock faults on a tenth of the nodes.
@@ -199,7 +200,7 @@ func planClockSkew(r *run) error {
 	c.beforeFault = s.skewClocks
 	r.plan.runScript = func(ctx context.Context) error { return errors.Join(c.runScript(ctx), s.restoreClocks(ctx)) }
 	r.plan.evaluateResults = func(timelines measure.Timelines) {
-		c.evaluateCleanup(timelines)
+		c.evaluateCleanup(timelines, goalSkewedCleanupTime)
 		details := r.report.Details
 		abortRatio := max(measure.Divide(details.HealthyAbortCount, details.HealthyCount), measure.Divide(details.LostHolderCount, r.plan.spec.Holders.Count))
 		details.addCriterion(columnRequired, "under 1% of healthy bookings abort, short or long", abortRatio < measure.MaxFailureRatio, "%s", formatRatio(abortRatio))
@@ -243,8 +244,12 @@ func (s *clockSkew) injectFaults(ctx context.Context, faults [2]testbed.ClockFau
 		s.applied[parity].MonotonicStep += fault.MonotonicStep
 	}
 	var requests errgroup.Group
+	restartCounts := s.bed.GetRestartCounts()
 	for position, index := range s.skewedNodes {
-		requests.Go(func() error { return s.bed.InjectClockFault(ctx, index, faults[position%len(faults)]) })
+		// A killed node starts again with correct clocks.
+		if restartCounts[index] == 0 {
+			requests.Go(func() error { return s.bed.InjectClockFault(ctx, index, faults[position%len(faults)]) })
+		}
 	}
 	return requests.Wait()
 }

@@ -32,10 +32,11 @@ const (
 	holdRate        = 10
 	lateRequestRate = 10
 	lifecycleRate   = 3
+	staleQuoteRate  = 200
 	holdSiteCount   = 20
 
 	finalReadTimeout      = time.Minute
-	collectionConcurrency = 32
+	collectionConcurrency = 256
 )
 
 // selectFaultKinds resolves --faults.
@@ -65,7 +66,7 @@ func (o *options) shortenReplacementDelay() {
 	}
 }
 
-// planFaults adds random faults, holds, reservations, amendments, archiving, late requests and probes to the mix.
+// planFaults adds random faults, stale quotes, holds, reservations, amendments, archiving, late requests and probes to the mix.
 func planFaults(r *run) error {
 	details := r.addDetails()
 	details.FaultCounts = map[string]int{}
@@ -88,6 +89,7 @@ func planFaults(r *run) error {
 		streams.Go(func() { probes.RunProbes(ctx, r.getScaledInterval(viewProbeRate), stop) })
 		streams.Go(func() { lateRequests.RunRounds(ctx, r.getScaledInterval(lateRequestRate), stop) })
 		streams.Go(func() { r.driver.RunEvents(ctx, r.newHoldStream()) })
+		streams.Go(func() { r.driver.RunEvents(ctx, r.newStaleQuoteStream()) })
 		var lifecycleErr error
 		streams.Go(func() {
 			lifecycleErr = lifecycle.RunGroups(ctx, lifecycle.Config{
@@ -122,6 +124,17 @@ func (r *run) newHoldStream() driver.Stream {
 		index := r.standard.GetHolderIndex(number)
 		return workload.Event{Operation: workload.OperationLongBook, Index: index, Home: r.standard.GetHome(index),
 			Hold: 2 * r.bed.Deadline * time.Duration(number%durationCount) / durationCount, Outcome: outcomes[number%len(outcomes)]}, true
+	})}
+}
+
+// newStaleQuoteStream quotes the bookings of about a second earlier, so that an answer above its staleness omits them.
+// Half of the quotes read only replicated counters, and the others combine those with records at the shards.
+func (r *run) newStaleQuoteStream() driver.Stream {
+	count := r.scaleCount(int(staleQuoteRate * r.duration.Seconds()))
+	return driver.Stream{MaxInFlight: count, Events: spreadEvents(count, r.getTime(0), r.getTime(1), func(number int, at time.Duration) (workload.Event, bool) {
+		index := int(r.rate * (at - time.Duration(number%15)*100*time.Millisecond).Seconds())
+		return workload.Event{Operation: workload.OperationQuote, Index: index, Home: number / 2 % len(r.bed.Sites),
+			IsStale: true, HasOnlyVoyages: number%2 == 0}, index >= 0 && index < r.standard.GetHolderIndex(0)
 	})}
 }
 

@@ -14,6 +14,9 @@ import (
 const (
 	outageStart, outageEnd = 1.0 / 3, 2.0 / 3
 	goalOutageRecovery     = time.Second
+	// The limits of the failed bookings and of the slowest request.
+	maxOutageFailureRatio                    = 0.0001
+	requiredOutageLatency, goalOutageLatency = 2 * time.Second, time.Second
 )
 
 func planSiteOutage(r *run) error {
@@ -37,8 +40,23 @@ func planSiteOutage(r *run) error {
 		details.addTimeCriteria("90% of all bookings timely", findRecovery(timelines.Bookings, o.start, end, recoveryRatio), requiredRecovery, goalOutageRecovery)
 		details.addTimeCriteria("90% of bookings for the site timely", details.Recovery, requiredRecovery, goalOutageRecovery)
 		details.addTimeCriteria(enteringCriterion, details.Entering.Recovery, requiredRecovery, goalOutageRecovery)
+		details.addOutageLimits(timelines, r.getTime(0), r.getTime(1))
 	}
 	return nil
+}
+
+// addOutageLimits judges the requests that arrived from start to end. That must be the whole measured period, because an
+// outage also delays the requests that precede it, and the site's return those that follow it.
+func (d *scenarioDetails) addOutageLimits(timelines measure.Timelines, start, end time.Duration) {
+	counts := timelines.Bookings.SumCounts(start, end)
+	d.addCriterion(columnRequired, "under 0.01% of bookings fail", measure.Divide(counts.Failures, counts.Arrivals) < maxOutageFailureRatio,
+		"%d of %d", counts.Failures, counts.Arrivals)
+	d.addCriterion(columnGoal, "no booking fails", counts.Failures == 0, "%d of %d", counts.Failures, counts.Arrivals)
+	var maxLatency *float64
+	if samples, _ := timelines.Peaks.FindSlowest(start, end); len(samples) > 0 {
+		maxLatency = new(samples[0].GetLatency().Seconds())
+	}
+	d.addTimeCriteria("slowest request ended", maxLatency, requiredOutageLatency, goalOutageLatency)
 }
 
 const (
@@ -77,12 +95,13 @@ func planLongBookings(r *run) error {
 		// the rejections, which increase during a run.
 		before, during := bookings.SumCounts(r.getTime(0), r.getTime(longOpeningStart)), bookings.SumCounts(start, end)
 		goodputRatio := measure.Divide(measure.Divide(during.Timely, during.Arrivals), measure.Divide(before.Timely, before.Arrivals))
-		extensionRatio := details.HolderTraffic.ExtensionMessageRatio
+		extensionRatio, extensionByteRatio := details.HolderTraffic.ExtensionMessageRatio, details.HolderTraffic.ExtensionByteRatio
 		details.addCriterion(columnRequired, fmt.Sprintf("%d bookings open at %d sites each", count, r.plan.spec.Holders.SiteCount),
 			float64(details.OpenHolderCount) >= minOpenRatio*float64(count), "%d", details.OpenHolderCount)
 		r.describeDisturbance(timelines, start, end)
 		details.addCriterion(columnRequired, "90% of goodput", goodputRatio >= 0.9, "%s", formatRatio(goodputRatio))
 		details.addCriterion(columnRequired, "extensions at most 1% of messages", extensionRatio <= 0.01, "%s", formatRatio(extensionRatio))
+		details.addCriterion(columnRequired, "extensions at most 3% of bytes", extensionByteRatio <= 0.03, "%s", formatRatio(extensionByteRatio))
 		details.addCriterion(columnGoal, "97% of goodput", goodputRatio >= 0.97, "%s", formatRatio(goodputRatio))
 		_, lostCount := r.driver.GetHolderCounts()
 		ends := r.recorder.GetSummary(measure.EndHold)

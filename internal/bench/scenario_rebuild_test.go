@@ -18,3 +18,10 @@ func TestRollingRestartRestartsEveryNode(t *testing.T) {
 		t.Errorf("events = %+v, expected a drain and its end for each of %d nodes", events, result.NodeCount)
 	}
 }
+
+func TestDoubleFaultNeedsNoOperator(t *testing.T) {
+	result := runScenario(t, "--scenario double-fault --duration 17s")
+	if events := result.Details.Events; len(events) != 4 || events[2].Description != "every group serves" {
+		t.Errorf("events = %+v, expected that every group serves before the dead node returns", events)
+	}
+}

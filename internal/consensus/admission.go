@@ -8,6 +8,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
+	"github.com/galloway-freight/fencetx/internal/consensus/recovery"
+	"github.com/galloway-freight/fencetx/internal/consensus/suspension"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -18,12 +20,12 @@ var ErrReplaced = errors.New(
 	"duplicate node identity: a second process has run as this node; stop that one, and restart this one")
 
 // admission decides which process of each member a replica listens to, so that a node and its clone cannot be
-// part of two disjoint quorums. Position requests, position reports and kindIncarnations start with the sender's vector.
+// part of two disjoint quorums. The messages with messageKind.hasVector start with the sender's vector.
 type admission struct {
 	// ownID is zero until the replica's first tick or message.
 	ownID  incarnation.ID
 	vector incarnation.Vector
-	// position is the log record with the last change of vector.
+	// position is the log record with the last change of vector or of the suspension state.
 	position storage.Position
 	// isUnanimous reports that all other members of one descriptor have stored ownID.
 	isUnanimous bool
@@ -46,7 +48,7 @@ type memberAdmission struct {
 }
 
 func (k messageKind) hasVector() bool {
-	return k == kindPositionRequest || k == kindPositionReport || k == kindIncarnations
+	return k == kindPositionRequest || k == kindPositionReport || k == kindIncarnations || k == kindSuspension
 }
 
 func (g *group) isVectorDurable() bool {
@@ -62,7 +64,8 @@ func (g *group) beginIncarnation() {
 	ownID := vector.AllocateID(h.config.Self, h.incarnation, g.descriptor.Generation)
 	g.admission = admission{vector: vector, ownID: ownID}
 	g.admission.position = h.incarnations.appendVector(&h.wal, g.id)
-	g.recovery.nextRequestAt = 0
+	g.recovery.NextRequestAt, g.suspension.storedEnds = 0, map[ident.NodeID]suspension.ID{}
+	g.updateBlockedNode()
 	for _, m := range g.members {
 		m.hasStoredOwnID = false
 		g.discardReport(m)
@@ -76,14 +79,14 @@ func (g *group) ensureIncarnation() {
 }
 
 func (g *group) discardReport(m *member) {
-	if !g.recovery.hasJoined {
-		m.report, m.reportedAt = positionReport{}, distantPast
+	if !g.recovery.HasJoined() {
+		m.DiscardReport()
 	}
 }
 
 // admitMessage consumes the vector of a message of m, and reports whether the replica may act on the rest.
 func (g *group) admitMessage(m *member, kind messageKind, version uint64, r *wire.Reader) bool {
-	if m.admittedNonce == m.peer.incarnation && !kind.hasVector() {
+	if m.admittedNonce == m.peer.GetPeerNonce() && !kind.hasVector() {
 		return g.admission.promotionVersion == 0
 	}
 	g.ensureIncarnation()
@@ -96,7 +99,7 @@ func (g *group) admitMessage(m *member, kind messageKind, version uint64, r *wir
 		m.hasStoredOwnID = received[g.host.config.Self] == g.admission.ownID && version >= g.admission.promotionVersion
 	}
 	m.admittedNonce = g.admission.vector[m.peer.id].Nonce
-	isAdmitted := m.admittedNonce == m.peer.incarnation
+	isAdmitted := m.admittedNonce == m.peer.GetPeerNonce()
 	if (!isAdmitted || kind == kindIncarnations && !m.hasStoredOwnID) && g.isVectorDurable() && !g.isReplaced() {
 		g.beginMessage(m, kindIncarnations)
 		g.sendMessage(m, false)
@@ -112,16 +115,16 @@ func (g *group) mergeVector(received incarnation.Vector) {
 	raised := state.vector.MergeVector(received)
 	if len(raised) > 0 {
 		state.position = h.incarnations.appendVector(&h.wal, g.id)
-		g.recovery.nextRequestAt = 0
+		g.recovery.NextRequestAt = 0
 	}
 	for _, m := range g.members {
 		if !slices.Contains(raised, m.peer.id) {
 			continue
 		}
 		g.discardReport(m)
-		wasAdmitted := m.peer.isConnected() && m.admittedNonce == m.peer.incarnation
+		wasAdmitted := m.peer.IsConnected() && m.admittedNonce == m.peer.GetPeerNonce()
 		m.admittedNonce = state.vector[m.peer.id].Nonce
-		if wasAdmitted && m.admittedNonce != m.peer.incarnation {
+		if wasAdmitted && m.admittedNonce != m.peer.GetPeerNonce() {
 			g.endSession(m)
 		}
 	}
@@ -134,7 +137,7 @@ func (g *group) isReplaced() bool { return g.admission.vector[g.host.config.Self
 func (g *group) resolveRefusal() {
 	switch {
 	case !g.isReplaced():
-	case g.recovery.hasJoined && g.admission.isUnanimous:
+	case g.recovery.HasJoined() && g.admission.isUnanimous:
 		g.host.reportFailure(fmt.Errorf("group %d: %w", g.id, ErrReplaced))
 	default:
 		// The higher ID may be that of a predecessor, which an old disk has forgotten.
@@ -145,7 +148,7 @@ func (g *group) resolveRefusal() {
 
 // leaveRaft returns the replica to the start of its recovery.
 func (g *group) leaveRaft() {
-	if !g.recovery.hasJoined {
+	if !g.recovery.HasJoined() {
 		return
 	}
 	g.logger.Info("the replica recovers again, because a member may know another process of this node")
@@ -154,7 +157,7 @@ func (g *group) leaveRaft() {
 	if !g.isInstallingSnapshot() {
 		g.discardInboundSnapshot()
 	}
-	g.deferred, g.recovery = nil, recovery{}
+	g.deferred, g.recovery = nil, recovery.Progress{}
 	for _, m := range g.members {
 		g.discardReport(m)
 	}
@@ -165,7 +168,7 @@ func (m *member) lacksOwnID() bool { return !m.hasStoredOwnID }
 // advanceAdmission sends the ID of a replica that has joined as a learner to the members that lack it.
 func (g *group) advanceAdmission() {
 	h, state := g.host, &g.admission
-	if state.isUnanimous || !g.recovery.hasJoined || !g.isMember() {
+	if state.isUnanimous || !g.recovery.HasJoined() || !g.isMember() {
 		return
 	}
 	state.isUnanimous = !slices.ContainsFunc(g.members, (*member).lacksOwnID)
@@ -226,7 +229,7 @@ func (g *group) beginPromotion() {
 func (g *group) isConfirmedByVoters() bool {
 	uninformedCount := 0
 	for _, m := range g.members {
-		if m.isVoter && m.lacksOwnID() {
+		if m.IsVoter && m.lacksOwnID() {
 			uninformedCount++
 		}
 	}

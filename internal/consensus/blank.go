@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/galloway-freight/fencetx/internal/storage"
+import (
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
+	"github.com/galloway-freight/fencetx/internal/consensus/recovery"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
 
 // A replica that starts without entries may replace one that had acknowledged some, unless the command that created
 // the group has named this data directory. Such a replica is blank until it has recovered. Each of its log records says
@@ -38,11 +42,11 @@ func (g *group) endBlankState() {
 }
 
 // isCreator reports that the descriptor of e is the one with which a command has started the group in this directory.
-func (h *Host) isCreator(e *directoryEntry) bool {
-	if planned, isPlanned := h.config.Plan[e.id]; isPlanned {
-		return planned.IsCreator && e.descriptor.Epoch == planned.Descriptor.Epoch
+func (h *Host) isCreator(e *directory.Entry) bool {
+	if planned, isPlanned := h.config.Plan[e.Group]; isPlanned {
+		return planned.IsCreator && e.Descriptor.Epoch == planned.Descriptor.Epoch
 	}
-	return e.descriptor.Epoch == 0 && e.descriptor.HasVoter(h.config.Self) && h.config.GetCreation(e.id) != CreatedElsewhere
+	return e.Descriptor.Epoch == 0 && e.Descriptor.HasVoter(h.config.Self) && h.config.GetCreation(e.Group) != CreatedElsewhere
 }
 
 // saveBlankState precedes the start of Raft, after which a snapshot or a checkpoint may reach the disk before the log.
@@ -60,19 +64,14 @@ func (g *group) mayLackEntries() bool { return g.isBlank || g.isLogDamaged() }
 
 // hasBlankQuorum reports that a committed entry may have been on lost disks alone.
 func (g *group) hasBlankQuorum() bool {
-	return g.isQuorum(g.isBlank, func(report positionReport) bool { return report.isBlank })
+	return g.isQuorum(g.isBlank, func(report recovery.Report) bool { return report.IsBlank })
 }
 
 // isQuorum counts this replica if includesSelf, and each other voter whose last report matches.
-func (g *group) isQuorum(includesSelf bool, matches func(positionReport) bool) bool {
-	count := 0
+func (g *group) isQuorum(includesSelf bool, matches func(recovery.Report) bool) bool {
+	count := recovery.CountVoters(g.members, matches)
 	if g.isVoter() && includesSelf {
 		count++
-	}
-	for _, m := range g.members {
-		if m.isVoter && matches(m.report) {
-			count++
-		}
 	}
 	return count > g.getRemoteQuorum()
 }

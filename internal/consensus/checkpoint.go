@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -21,7 +22,7 @@ const postponementFactor = 4
 type manifest struct {
 	generation uint32
 	// last is the last entry that the checkpoint includes.
-	last entryID
+	last entrylog.ID
 	// term is the replica's term, whose write-ahead log record may be truncated.
 	term uint64
 }
@@ -53,7 +54,7 @@ type pendingCheckpoint struct {
 func (g *group) encodeManifest(m manifest) storage.Write {
 	w := wire.Writer{Data: []byte{manifestVersion}}
 	w.PutUint32(m.generation)
-	putEntryID(&w, m.last)
+	entrylog.PutID(&w, m.last)
 	w.PutUint(m.term)
 	return storage.Write{Key: getManifestKey(g.id), Value: w.Data}
 }
@@ -67,7 +68,7 @@ func (g *group) readManifest() (manifest, error) {
 	if version := r.GetByte(); version != manifestVersion {
 		return manifest{}, fmt.Errorf("format version is %d, expected %d", version, manifestVersion)
 	}
-	m := manifest{generation: r.GetUint32(), last: getEntryID(r), term: getOrdinal(r)}
+	m := manifest{generation: r.GetUint32(), last: entrylog.ReadID(r), term: entrylog.ReadOrdinal(r)}
 	return m, r.Err
 }
 
@@ -93,14 +94,14 @@ func (g *group) handleRestoreError(action string, err error) {
 func (g *group) loadCheckpoint() {
 	m := g.manifest
 	if g.isMachineEmpty {
-		g.term, g.appliedIndex = max(g.term, m.term), g.log.base.index
-		g.commitIndex = min(max(g.commitIndex, g.appliedIndex), g.log.getLastIndex())
+		g.term, g.appliedIndex = max(g.term, m.term), g.log.Base.Index
+		g.commitIndex = min(max(g.commitIndex, g.appliedIndex), g.log.GetLastIndex())
 		g.scheduleCheckpoint()
 		g.clearMachine()
 	} else {
 		g.handleRestoreError("restore checkpoint", g.restoreCheckpoint(m))
 	}
-	g.firstPosition = cmp.Or(g.log.getPositionAfter(g.appliedIndex), g.lastPosition)
+	g.firstPosition = cmp.Or(g.log.GetPositionAfter(g.appliedIndex), g.lastPosition)
 	if g.detached != nil {
 		g.firstPosition = min(g.firstPosition, g.detached.firstPosition)
 	}
@@ -122,12 +123,12 @@ func (g *group) loadCheckpoint() {
 func (g *group) restoreCheckpoint(m manifest) error {
 	g.resetDigest()
 	g.manifest, g.checkpoint = m, nil
-	if !g.log.containsEntry(m.last) {
-		g.log = entryLog{base: m.last}
+	if !g.log.ContainsEntry(m.last) {
+		g.log = entrylog.Log{Base: m.last}
 	}
 	g.term = max(g.term, m.term)
-	g.appliedIndex = m.last.index
-	g.commitIndex = min(max(g.commitIndex, m.last.index), g.log.getLastIndex())
+	g.appliedIndex = m.last.Index
+	g.commitIndex = min(max(g.commitIndex, m.last.Index), g.log.GetLastIndex())
 	g.scheduleCheckpoint()
 	g.measureCheckpoint()
 	state, err := g.readState()
@@ -140,7 +141,7 @@ func (g *group) restoreCheckpoint(m manifest) error {
 	}
 	if err != nil {
 		g.clearMachine()
-		return fmt.Errorf("index %d: %w", m.last.index, err)
+		return fmt.Errorf("index %d: %w", m.last.Index, err)
 	}
 	g.isMachineEmpty = false
 	return nil
@@ -198,7 +199,7 @@ func (g *group) isCheckpointDue() bool {
 	if g.isDigestProposed && g.isDigestOmitted && !g.isCheckpointRequested {
 		return false
 	}
-	if g.appliedIndex == g.manifest.last.index && g.firstPosition == g.log.getPositionAfter(g.appliedIndex) {
+	if g.appliedIndex == g.manifest.last.Index && g.firstPosition == g.log.GetPositionAfter(g.appliedIndex) {
 		return false
 	}
 	if g.detached != nil {
@@ -237,7 +238,7 @@ func (g *group) startCheckpoint() {
 		}
 	}
 	state, changes := g.machine.BeginCheckpoint()
-	next := manifest{generation: g.manifest.generation, last: g.log.getID(g.appliedIndex), term: g.term}
+	next := manifest{generation: g.manifest.generation, last: g.log.GetID(g.appliedIndex), term: g.term}
 	if changes != nil {
 		changes = iterateWithKeyPrefix(changes, getSectionRange(g.id, next.generation, sectionRecords).Lower)
 	}
@@ -258,7 +259,7 @@ func (g *group) startCheckpoint() {
 	g.stateChunkCount = len(chunks)
 
 	ticket := g.host.config.Store.Commit(storage.Batch{Writes: append(writes, g.encodeManifest(next)), DeferredWrites: changes})
-	g.checkpoint = &pendingCheckpoint{ticket: ticket, manifest: next, firstPosition: g.log.getPositionAfter(g.appliedIndex)}
+	g.checkpoint = &pendingCheckpoint{ticket: ticket, manifest: next, firstPosition: g.log.GetPositionAfter(g.appliedIndex)}
 	g.scheduleCheckpoint()
 }
 

@@ -105,7 +105,8 @@ type testCluster struct {
 var smallLimits = Config{CheckpointInterval: time.Second, CheckpointBytes: 8 << 10, RetainedBytes: 2 << 10, SnapshotChunkBytes: 128}
 
 func newCluster(t testing.TB, seed uint64, nodeCount, groupCount int, config Config) *testCluster {
-	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), config: config, blockedLinks: map[[2]ident.NodeID]bool{}, proposalBytes: 64, voterCount: nodeCount}
+	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), config: config, blockedLinks: map[[2]ident.NodeID]bool{},
+		proposalBytes: 64, voterCount: nodeCount}
 	for range groupCount {
 		c.histories = append(c.histories, &history{leaders: map[uint64]*testMachine{}})
 	}

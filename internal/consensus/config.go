@@ -40,11 +40,16 @@ type Config struct {
 	IsMachineLeading func(group ident.GroupID) bool
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
+	// PrefersLastVoter, unless nil, reports a group whose third voter succeeds its first one, and not the second. All members
+	// must agree, or else their election timers collide more often.
+	PrefersLastVoter func(group ident.GroupID) bool
 	// IsHeld, unless nil, reports a group whose local leader should not yet return it to the preferred replica.
 	IsHeld func(group ident.GroupID) bool
 	// ListNodeWrites returns the caller's own store keys with their current values, which the Host writes again
 	// after damage. It may be nil.
 	ListNodeWrites func() []storage.Write
+	// SelectWitnesses, unless nil, decides whether a leader suspends the silent voter of group, and with which witnesses.
+	SelectWitnesses func(group ident.GroupID, silent ident.NodeID) (witnesses []ident.NodeID, maySuspend bool)
 	// ChecksDemotions makes a former voter keep its replica until Host.ConfirmDescriptor.
 	ChecksDemotions bool
 	// IsUnloggedMove, if not nil, reports whether a Descriptor.Origin is a move of release 0.1.0, which no log contains.

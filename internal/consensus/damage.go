@@ -13,22 +13,14 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
+	"github.com/galloway-freight/fencetx/internal/consensus/recovery"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// replicaDamage is part of a directory entry, so it outlasts a restart. Each field is a reason, or empty.
-type replicaDamage struct {
-	// A replica with a damaged checkpoint keeps its log, acknowledges entries and votes. It applies nothing, does
-	// not lead and sends no snapshot, until a snapshot of its leader replaces the checkpoint.
-	checkpoint string
-	// A replica with a damaged log knows that it may have lost entries. That ends with its recovery.
-	log string
-}
-
-func (d replicaDamage) getReason() string { return cmp.Or(d.checkpoint, d.log) }
-
-// repairState is what a replica knows about damage apart from replicaDamage.
+// repairState is what a replica knows about damage apart from directory.Damage.
 type repairState struct {
 	// readError is a failed read of the checkpoint that the next tick handles. Any goroutine may set it.
 	readError atomic.Pointer[error]
@@ -43,12 +35,12 @@ type repairState struct {
 	repairCount   int
 	// previousDamage is what a restart would find until the batch damageTicket is durable, and until a checkpoint
 	// reaches repairedIndex, the last index of a repaired log. Before that it replays the damaged segment.
-	previousDamage replicaDamage
+	previousDamage directory.Damage
 	damageTicket   storage.Ticket
 	repairedIndex  uint64
 }
 
-func (g *group) isCheckpointDamaged() bool { return g.directoryEntry.damage.checkpoint != "" }
+func (g *group) isCheckpointDamaged() bool { return g.directoryEntry.Damage.Checkpoint != "" }
 
 func (g *group) isCheckpointLost() bool {
 	if !g.isCheckpointDamaged() || g.hasWholeLog() {
@@ -61,31 +53,31 @@ func (g *group) isCheckpointLost() bool {
 }
 
 // hasWholeLog reports that the log alone has the whole state.
-func (g *group) hasWholeLog() bool { return g.log.base.index == 0 && len(g.log.entries) > 0 }
+func (g *group) hasWholeLog() bool { return g.log.Base.Index == 0 && len(g.log.Entries) > 0 }
 
-func (g *group) isLogDamaged() bool { return g.directoryEntry.damage.log != "" }
+func (g *group) isLogDamaged() bool { return g.directoryEntry.Damage.Log != "" }
 
 // isBarredFromLeading reports a condition that no election timeout ends.
 func (g *group) isBarredFromLeading() bool { return g.isCheckpointDamaged() || g.hasDamagedQuorum() }
 
 // hasDamagedQuorum reports that a committed entry may have been in damaged or lost logs alone.
 func (g *group) hasDamagedQuorum() bool {
-	mayLackEntries := func(report positionReport) bool { return report.isLogDamaged || report.isBlank }
-	return !g.recovery.isComplete && g.isQuorum(g.mayLackEntries(), mayLackEntries)
+	mayLackEntries := func(report recovery.Report) bool { return report.IsLogDamaged || report.IsBlank }
+	return !g.recovery.IsComplete() && g.isQuorum(g.mayLackEntries(), mayLackEntries)
 }
 
-func (g *group) saveDamage(damage replicaDamage) {
-	g.previousDamage, g.directoryEntry.damage = g.directoryEntry.damage, damage
+func (g *group) saveDamage(damage directory.Damage) {
+	g.previousDamage, g.directoryEntry.Damage = g.directoryEntry.Damage, damage
 	g.host.saveEntry(g.directoryEntry)
-	g.damageTicket = g.directoryEntry.ticket
+	g.damageTicket = g.directoryEntry.Ticket
 	g.host.damageTicket = g.damageTicket
 }
 
 // getReportedDamage includes damage whose repair is not yet durable.
 func (g *group) getReportedDamage() string {
-	reason := g.directoryEntry.damage.getReason()
-	if g.damageTicket > g.host.durableTicket || g.manifest.last.index < g.repairedIndex {
-		return cmp.Or(reason, g.previousDamage.getReason())
+	reason := g.directoryEntry.Damage.GetReason()
+	if g.damageTicket > g.host.durableTicket || g.manifest.last.Index < g.repairedIndex {
+		return cmp.Or(reason, g.previousDamage.GetReason())
 	}
 	return reason
 }
@@ -94,12 +86,12 @@ func (g *group) getReportedDamage() string {
 func (h *Host) isDamageSaved() bool { return h.damageTicket <= h.durableTicket }
 
 func (g *group) markLogDamaged(reason string) {
-	damage := g.directoryEntry.damage
-	if strings.Contains(damage.log, reason) {
+	damage := g.directoryEntry.Damage
+	if strings.Contains(damage.Log, reason) {
 		return
 	}
 	g.logger.Error("the replica's log is damaged, and is repaired from its peers", "reason", reason)
-	damage.log = strings.TrimPrefix(damage.log+"; "+reason, "; ")
+	damage.Log = strings.TrimPrefix(damage.Log+"; "+reason, "; ")
 	g.saveDamage(damage)
 }
 
@@ -108,7 +100,7 @@ func (g *group) markCheckpointDamaged(cause error) {
 		return
 	}
 	g.logger.Error("the replica's checkpoint is damaged, and is repaired from its peers", "reason", cause)
-	g.saveDamage(replicaDamage{checkpoint: cause.Error(), log: g.directoryEntry.damage.log})
+	g.saveDamage(directory.Damage{Checkpoint: cause.Error(), Log: g.directoryEntry.Damage.Log})
 	g.resetDigest()
 	g.stopTransfers()
 	if !g.isInstallingSnapshot() {
@@ -135,7 +127,7 @@ func (g *group) abandonLeadership() {
 // sendTimeoutNow spares the group an election timeout.
 func (g *group) sendTimeoutNow() {
 	for _, m := range g.members {
-		if m.isVoter && m.isEligible && g.isReachable(m) {
+		if m.IsVoter && m.isEligible && g.isReachable(m) {
 			g.deliverMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(m.getRaftID()), Term: new(g.term)})
 			return
 		}
@@ -200,13 +192,13 @@ func (h *Host) rewriteNodeKeys(damage storage.DamageList) {
 	if h.config.ListNodeWrites != nil {
 		batch.Writes = h.config.ListNodeWrites()
 	}
-	unknownEntries := storage.KeyRange{Lower: getDirectoryKey(ident.GroupID(len(h.directory.entries))), Upper: []byte{directoryKeyPrefix + 1}}
+	unknownEntries := storage.KeyRange{Lower: directory.GetKey(ident.GroupID(len(h.directory.Entries))), Upper: []byte{directory.KeyPrefix + 1}}
 	if h.hasLostEntries = h.hasLostEntries || damage.CheckRange(unknownEntries) != nil; h.hasLostEntries {
-		batch.Writes = append(batch.Writes, storage.Write{Key: []byte(lostEntriesKey), Value: []byte{directoryVersion}})
+		batch.Writes = append(batch.Writes, storage.Write{Key: []byte(lostEntriesKey), Value: []byte{directory.FormatVersion}})
 	}
-	for _, e := range h.directory.entries {
+	for _, e := range h.directory.Entries {
 		if e != nil {
-			batch.Writes = append(batch.Writes, e.encodeWrite())
+			batch.Writes = append(batch.Writes, e.EncodeWrite())
 		}
 	}
 	h.config.Logger.Warn("rewriting the node's damaged topology and descriptors", "reason", damage[0].Reason)
@@ -244,7 +236,7 @@ func (g *group) trackRepair(m *member, isDamaged bool) {
 func (g *group) completeRepair() {
 	g.logger.Info("repaired the replica's checkpoint")
 	g.repairCount++
-	g.saveDamage(replicaDamage{log: g.directoryEntry.damage.log})
+	g.saveDamage(directory.Damage{Log: g.directoryEntry.Damage.Log})
 }
 
 // startSalvage makes a damaged replica usable with whatever it can read, and then adopts the descriptor of the plan.
@@ -257,22 +249,22 @@ func (g *group) advanceSalvage() {
 	if g.salvageTicket == 0 || g.salvageTicket > h.durableTicket || g.checkpoint != nil || g.isInstallingSnapshot() {
 		return
 	}
-	g.logger.Warn("an operator recovers the group from this damaged replica", "reason", g.directoryEntry.damage.getReason())
+	g.logger.Warn("an operator recovers the group from this damaged replica", "reason", g.directoryEntry.Damage.GetReason())
 	wasCheckpointDamaged := g.isCheckpointDamaged()
-	g.salvageTicket, g.detached, g.directoryEntry.damage = 0, nil, replicaDamage{}
+	g.salvageTicket, g.detached, g.directoryEntry.Damage = 0, nil, directory.Damage{}
 	if wasCheckpointDamaged {
 		g.salvageCheckpoint()
 	}
 	if !g.isCheckpointDamaged() {
 		h.adoptPlannedDescriptor(g.directoryEntry)
 		// The plan salvages only the reported log, so the replica appends nothing while a restart would find the damage.
-		h.damageTicket = g.directoryEntry.ticket
+		h.damageTicket = g.directoryEntry.Ticket
 	}
 }
 
 func (g *group) salvageCheckpoint() {
 	m, err := g.readManifest()
-	if err == nil && m.last.index == 0 {
+	if err == nil && m.last.Index == 0 {
 		m, err = g.rebuildManifest()
 	}
 	if err != nil {
@@ -286,10 +278,10 @@ func (g *group) salvageCheckpoint() {
 		g.markCheckpointDamaged(fmt.Errorf("salvage: %w", err))
 	}
 	// The checkpoint is no longer the result of its entries, so a new replica must not apply those.
-	for g.log.base.index < m.last.index {
-		g.log.dropFirst()
+	for g.log.Base.Index < m.last.Index {
+		g.log.DropFirst()
 	}
-	g.scannedIndex, g.recovery = min(g.scannedIndex, g.commitIndex), recovery{}
+	g.scannedIndex, g.recovery = min(g.scannedIndex, g.commitIndex), recovery.Progress{}
 }
 
 // rebuildManifest describes the first generation that has a key, as of the last entry of the log.
@@ -297,8 +289,8 @@ func (g *group) rebuildManifest() (manifest, error) {
 	if g.hasWholeLog() {
 		return manifest{generation: g.pickUnusedGeneration()}, nil
 	}
-	last := g.log.getLastID()
-	m := manifest{last: entryID{term: max(last.term, 1), index: max(last.index, 1)}, term: max(g.term, 1)}
+	last := g.log.GetLastID()
+	m := manifest{last: entrylog.ID{Term: max(last.Term, 1), Index: max(last.Index, 1)}, term: max(g.term, 1)}
 	key, err := g.host.readFirstKey(storage.KeyRange{Lower: getGenerationPrefix(g.id, 0), Upper: GetKeyRange(g.id).Upper})
 	if key != nil {
 		m.generation = binary.BigEndian.Uint32(bytes.TrimPrefix(key, getManifestKey(g.id)))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -284,10 +285,10 @@ func TestRecordBeforeDamageIsSaved(t *testing.T) {
 	for _, hasStoredEntry := range []bool{false, true} {
 		c := newSettledCluster(t, rareCheckpoints)
 		if host := c.getNode(1).host; hasStoredEntry {
-			host.saveEntry(host.directory.findEntry(1))
+			host.saveEntry(host.directory.FindEntry(1))
 		}
 		c.commitAndLoseEntries()
-		requireEqual(t, "setup: wasStored", c.getNode(1).host.directory.findEntry(1).wasStored, hasStoredEntry)
+		requireEqual(t, "setup: wasStored", c.getNode(1).host.directory.FindEntry(1).WasStored, hasStoredEntry)
 		c.getNode(1).isStoreStalled = true
 		c.requireNoLeaderFor(time.Second)
 		c.restartNode(1, c.getNode(1).disk.Clone())
@@ -343,7 +344,7 @@ func TestForcedRecoverySalvagesADamagedReplica(t *testing.T) {
 
 func TestDamagedDirectoryIsRewritten(t *testing.T) {
 	c := newSettledCluster(t, smallLimits)
-	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageRange(storage.GetPointRange(getDirectoryKey(1))) })
+	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageRange(storage.GetPointRange(directory.GetKey(1))) })
 	c.waitUntilSettled()
 	requireEqual(t, "damaged ranges", len(c.getNode(2).disk.GetStore().GetIntegrity().Damage), 0)
 	requireEqual(t, "repairs of the replica", c.getStatus(2).RepairCount, 0)
@@ -357,7 +358,7 @@ func TestDamagedDirectoryKeepsTheReplicaOfAForcedRecovery(t *testing.T) {
 	c.restartWithPlan(2, 3)
 	c.commitProposals(c.waitForLeader(2), 1)
 	forced := *c.getNode(2).host.GetDescriptor(1)
-	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageRange(storage.GetPointRange(getDirectoryKey(1))) })
+	c.restartDamaged(2, func(disk *memdisk.Disk) { disk.DamageRange(storage.GetPointRange(directory.GetKey(1))) })
 	c.getNode(2).host.SetDescriptor(1, forced)
 	c.waitForLeader(2)
 	requireEqual(t, "applied proposals", c.getMachine(2).appliedCount, len(c.histories[0].proposals))

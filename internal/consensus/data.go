@@ -25,7 +25,7 @@ func (g *group) sendData(m *member, isUrgent, isCommitted bool) {
 	sender := g.host.config.DataSender
 	if sender == nil {
 		g.sendMessage(m, isUrgent)
-	} else if m.peer.isConnected() {
+	} else if g.maySend(m) {
 		sender.SendData(m.peer.id, Data{Group: g.id, Payload: g.host.encoder.Data, IsUrgent: isUrgent, IsCommitted: isCommitted,
 			IsForSuccessor: m.rank == 0 && m.transfer == nil})
 	}

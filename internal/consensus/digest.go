@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -106,7 +107,7 @@ func (g *group) proposeDueDigest() {
 }
 
 func (g *group) owesDigest(m *member) bool {
-	return m.isVoter && m.isRecovered && m.repairIndex == 0 && g.isReachable(m) && m.digest.index < g.digestEntryIndex
+	return m.IsVoter && m.isRecovered && m.repairIndex == 0 && g.isReachable(m) && m.digest.index < g.digestEntryIndex
 }
 
 // mustPostponeEntry makes a follower that has omitted a digest wait for its disk at the next digest entry, so that
@@ -116,7 +117,7 @@ func (g *group) mustPostponeEntry(data []byte) bool {
 }
 
 func (g *group) mayStartDigestScan() bool {
-	return g.recovery.isComplete && g.digestScan == nil && g.inbound == nil
+	return g.recovery.IsComplete() && g.digestScan == nil && g.inbound == nil
 }
 
 // applyDigestEntry omits this digest if the replica is busy or is catching up.
@@ -206,7 +207,7 @@ func (g *group) sendDueDigest() {
 }
 
 func (g *group) handleDigest(m *member, r *wire.Reader) {
-	if received := (digest{index: getOrdinal(r), sum: r.GetFixed()}); r.Err == nil && received != m.digest {
+	if received := (digest{index: entrylog.ReadOrdinal(r), sum: r.GetFixed()}); r.Err == nil && received != m.digest {
 		m.digest = received
 		g.compareDigests()
 	}
@@ -218,7 +219,7 @@ func (g *group) countVoters(d digest) (count int) {
 		count++
 	}
 	for _, m := range g.members {
-		if m.isVoter && m.digest == d {
+		if m.IsVoter && m.digest == d {
 			count++
 		}
 	}

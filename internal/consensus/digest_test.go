@@ -65,7 +65,7 @@ func TestPendingDigestBlocksSnapshot(t *testing.T) {
 	c.getNode(1).isStoreStalled = false
 	c.waitUntil("the leader proposes a digest entry", func() bool { return leader.isDigestProposed })
 	c.proposalRate = 0
-	requireEqual(t, "the log in memory starts after the checkpoint", leader.log.base.index > leader.manifest.last.index, true)
+	requireEqual(t, "the log in memory starts after the checkpoint", leader.log.Base.Index > leader.manifest.last.Index, true)
 	c.restartNode(3, memdisk.New())
 	c.healLinks()
 	c.waitUntilSettled()

@@ -33,8 +33,8 @@ func TestKeysOfAnUnloadedReplicaAreDeleted(t *testing.T) {
 
 			node.host.SetDescriptor(1, *c.getDescriptor(1))
 			if crashesBeforeDeletion {
-				node.host.saveEntry(node.host.directory.findEntry(1))
-				node.host.directory.unsettled = nil
+				node.host.saveEntry(node.host.directory.FindEntry(1))
+				node.host.unsettled = nil
 				c.runFor(time.Second)
 				requireEqual(t, "node 3 has keys before the crash", node.host.hasStoredKeys(1), true)
 				c.restartNode(3, nil)

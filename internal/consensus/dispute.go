@@ -1,29 +1,24 @@
 package consensus
 
 import (
-	"cmp"
-
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
+	"github.com/galloway-freight/fencetx/internal/consensus/recovery"
 )
 
 // Below cluster version 8, a forced recovery changed one group on one node. Directories of that time may therefore store
 // replicas of one group with different values of Descriptor.Generation, whose logs may conflict in committed entries.
 // The replica with the lower value is disputed: it stays intact and exchanges no data until a plan keeps or omits it.
 
-// getReplicaDescriptor returns the last descriptor of the history that the replica belongs to.
-func (e *directoryEntry) getReplicaDescriptor() *topology.Descriptor {
-	return cmp.Or(e.disputed, &e.descriptor)
-}
-
 // classifyReplica precedes the adoption of next, a later descriptor from another node.
-func (h *Host) classifyReplica(e *directoryEntry, next *topology.Descriptor) {
-	g := h.groupsByID[e.id]
+func (h *Host) classifyReplica(e *directory.Entry, next *topology.Descriptor) {
+	g := h.groupsByID[e.Group]
 	switch {
-	case !e.hasReplica || e.isSetAsideDue:
-	case e.isGenerationUnknown && next.HasVoter(h.config.Self):
+	case !e.HasReplica() || e.IsSetAsideDue():
+	case e.IsGenerationUnknown && next.HasVoter(h.config.Self):
 		// A node becomes a voter of a generation only with a replica of it.
-		e.disputed = nil
-	case next.Generation == e.descriptor.Generation:
+		e.ApplyEvent(directory.EventKeep)
+	case next.Generation == e.Descriptor.Generation:
 	case g == nil || !g.hasEntries():
 		h.deleteReplica(e)
 	case next.MinTerm != 0:
@@ -44,6 +39,6 @@ func (g *group) detachReplica() {
 		g.discardInboundSnapshot()
 	}
 	// The members' reports, and the messages that wait for the disk, belong to the replica's generation.
-	g.members, g.deferred, g.recovery, g.sendDigestAt = nil, nil, recovery{}, 0
-	g.directoryEntry.disputed = new(*g.directoryEntry.getReplicaDescriptor())
+	g.members, g.deferred, g.recovery, g.sendDigestAt = nil, nil, recovery.Progress{}, 0
+	g.directoryEntry.ApplyEvent(directory.EventDispute)
 }

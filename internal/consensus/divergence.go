@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -12,14 +13,14 @@ import (
 // hold committed entries which the group has replaced. Raft cannot repair such a log once the replica is added again.
 
 // conflictsWithCommitted reports that a log with the entry id lacks an entry that this replica knows as committed.
-func (g *group) conflictsWithCommitted(id entryID) bool {
+func (g *group) conflictsWithCommitted(id entrylog.ID) bool {
 	switch {
-	case id.index > g.commitIndex:
+	case id.Index > g.commitIndex:
 		return false
-	case id.index < g.log.base.index:
-		return id.term > g.log.base.term
+	case id.Index < g.log.Base.Index:
+		return id.Term > g.log.Base.Term
 	default:
-		return g.log.getID(id.index) != id
+		return g.log.GetID(id.Index) != id
 	}
 }
 
@@ -28,17 +29,17 @@ func (g *group) detectDivergence(message *raftpb.Message) {
 	if message.GetTerm() < g.term || message.GetTerm() == g.divergentTerm {
 		return
 	}
-	id := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
-	if id.index < g.commitIndex && len(message.Entries) > 0 {
-		entry := message.Entries[min(g.commitIndex-id.index, uint64(len(message.Entries)))-1]
-		id = entryID{term: entry.GetTerm(), index: entry.GetIndex()}
+	id := entrylog.ID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	if id.Index < g.commitIndex && len(message.Entries) > 0 {
+		entry := message.Entries[min(g.commitIndex-id.Index, uint64(len(message.Entries)))-1]
+		id = entrylog.ID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	if g.conflictsWithCommitted(id) {
 		g.divergentTerm = message.GetTerm()
 		if !slices.Contains(g.host.divergedGroups, g.id) {
 			g.host.divergedGroups = append(g.host.divergedGroups, g.id)
 		}
-		g.logger.Error("the replica has committed entries that the leader lacks", "term", g.divergentTerm, "index", id.index)
+		g.logger.Error("the replica has committed entries that the leader lacks", "term", g.divergentTerm, "index", id.Index)
 	}
 }
 

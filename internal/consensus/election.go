@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -89,11 +90,11 @@ func (g *group) skipElectionTimeout() {
 }
 
 func (g *group) mayCampaign() bool {
-	return g.isVoter() && !g.isBarredFromLeading() && !g.isYielding() && !g.host.isDiskSlow() && g.mayVoteFor(g.log.getLastID())
+	return g.isVoter() && !g.isBarredFromLeading() && !g.isYielding() && !g.host.isDiskSlow() && g.mayVoteFor(g.log.GetLastID())
 }
 
 // hasPrecedenceOver decides between two simultaneous pre-candidates, which would otherwise grant
 // each other's pre-votes and split the vote.
-func (g *group) hasPrecedenceOver(m *member, candidate entryID) bool {
-	return g.state == raft.StatePreCandidate && g.rank < m.rank && g.mayCampaign() && g.log.getLastID().isAtLeast(candidate)
+func (g *group) hasPrecedenceOver(m *member, candidate entrylog.ID) bool {
+	return g.state == raft.StatePreCandidate && g.rank < m.rank && g.mayCampaign() && g.log.GetLastID().IsAtLeast(candidate)
 }

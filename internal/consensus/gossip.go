@@ -1,12 +1,11 @@
 package consensus
 
 import (
-	"cmp"
-	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -15,11 +14,7 @@ import (
 
 // A descriptor is committed, so it is true whoever sends it and however late it arrives. Its messages need no session.
 
-const (
-	// pageLength is the number of directory entries that one digest covers, and that one message carries at most.
-	pageLength      = 256
-	maxStartupPulls = 32
-)
+const maxStartupPulls = 32
 
 // gossip spreads descriptors to the nodes outside their groups, which need them to route. A node pushes what it
 // learns, and periodically pulls what it has missed.
@@ -40,29 +35,27 @@ func (h *Host) SetGossipPeers(pushPeers, pullPeers []ident.NodeID) {
 
 // publishChanges stores and announces the changed entries, with at most one batch per HeartbeatInterval.
 func (h *Host) publishChanges() {
-	changed := h.directory.changed
-	if len(changed) == 0 || h.now < h.gossip.nextPushAt {
+	if !h.directory.HasChanges() || h.now < h.gossip.nextPushAt {
 		return
 	}
-	h.directory.changed, h.gossip.nextPushAt = nil, h.now+h.config.HeartbeatInterval
-	slices.SortFunc(changed, func(left, right *directoryEntry) int { return cmp.Compare(left.id, right.id) })
-	changed = slices.Compact(changed)
+	changed := h.directory.TakeChanges()
+	h.gossip.nextPushAt = h.now + h.config.HeartbeatInterval
 	// The entry of a replica is stored as soon as it changes.
-	if unsaved := slices.DeleteFunc(slices.Clone(changed), func(e *directoryEntry) bool { return e.hasReplica }); len(unsaved) > 0 {
-		h.config.Store.Commit(storage.Batch{Writes: container.ConvertSlice(unsaved, (*directoryEntry).encodeWrite)})
+	if unsaved := slices.DeleteFunc(slices.Clone(changed), func(e *directory.Entry) bool { return e.HasReplica() }); len(unsaved) > 0 {
+		h.config.Store.Commit(storage.Batch{Writes: container.ConvertSlice(unsaved, (*directory.Entry).EncodeWrite)})
 	}
-	for page := range slices.Chunk(changed, pageLength) {
+	for page := range slices.Chunk(changed, directory.PageLength) {
 		for _, peer := range h.gossip.pushPeers {
 			h.sendDescriptors(peer, page...)
 		}
 	}
 }
 
-func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
+func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directory.Entry) {
 	w := h.beginPayload(kindDescriptors)
 	for _, e := range entries {
-		w.PutUint32(uint32(e.id))
-		topology.PutDescriptor(w, &e.descriptor)
+		w.PutUint32(uint32(e.Group))
+		topology.PutDescriptor(w, &e.Descriptor)
 	}
 	h.config.Send(to, w.Data, false)
 }
@@ -70,12 +63,12 @@ func (h *Host) sendDescriptors(to ident.NodeID, entries ...*directoryEntry) {
 func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
 	for r.HasMore() {
 		id, descriptor := ident.GroupID(r.GetUint32()), topology.GetDescriptor(r)
-		e := h.directory.findEntry(id)
+		e := h.directory.FindEntry(id)
 		if r.Err != nil || e == nil {
 			continue
 		}
 		h.SetDescriptor(id, descriptor)
-		if descriptor.GetVersion() == e.descriptor.GetVersion() {
+		if descriptor.GetVersion() == e.Descriptor.GetVersion() {
 			h.recordConfirmation(e, from)
 		}
 	}
@@ -83,12 +76,12 @@ func (h *Host) handleDescriptors(from ident.NodeID, r *wire.Reader) {
 
 // exchangeDescriptor gives a group's descriptor to whichever of this node and peer has the lower version.
 func (h *Host) exchangeDescriptor(peer ident.NodeID, id ident.GroupID, peerVersion uint64) {
-	e := h.directory.findEntry(id)
+	e := h.directory.FindEntry(id)
 	switch {
 	case e == nil:
-	case peerVersion < e.descriptor.GetVersion():
+	case peerVersion < e.Descriptor.GetVersion():
 		h.sendDescriptors(peer, e)
-	case peerVersion > e.descriptor.GetVersion():
+	case peerVersion > e.Descriptor.GetVersion():
 		h.requestDescriptor(peer, id)
 	}
 }
@@ -105,28 +98,9 @@ func (h *Host) handleDescriptorRequest(from ident.NodeID, r *wire.Reader) {
 
 // SendDescriptor sends the descriptor of a group, if it is known, to the node to.
 func (h *Host) SendDescriptor(to ident.NodeID, id ident.GroupID) {
-	if e := h.directory.findEntry(id); e != nil {
+	if e := h.directory.FindEntry(id); e != nil {
 		h.sendDescriptors(to, e)
 	}
-}
-
-// listLoggedEntries returns the entries of page that the topology alone does not imply.
-func listLoggedEntries(page []*directoryEntry) (logged []*directoryEntry) {
-	for _, e := range page {
-		if e != nil && e.descriptor.Epoch > 0 {
-			logged = append(logged, e)
-		}
-	}
-	return logged
-}
-
-func computePageDigest(logged []*directoryEntry) uint32 {
-	var w wire.Writer
-	for _, e := range logged {
-		w.PutUint32(uint32(e.id))
-		w.PutUint(e.descriptor.Epoch)
-	}
-	return crc32.ChecksumIEEE(w.Data)
 }
 
 // pullDescriptors asks one peer per ElectionTimeout.
@@ -159,9 +133,7 @@ func (h *Host) HasPulledDirectory() bool { return h.gossip.hasPulled }
 func (h *Host) sendDigests(to ident.NodeID) {
 	w := h.beginPayload(kindDirectoryDigests)
 	w.PutBool(h.gossip.hasPulled)
-	for page := range slices.Chunk(h.directory.entries, pageLength) {
-		w.PutUint32(computePageDigest(listLoggedEntries(page)))
-	}
+	h.directory.PutDigests(w)
 	h.config.Send(to, w.Data, false)
 }
 
@@ -178,11 +150,8 @@ func (h *Host) AnswerDirectoryPull(from ident.NodeID, payload []byte) {
 
 func (h *Host) handleDirectoryDigests(from ident.NodeID, r *wire.Reader) {
 	hasPulled := r.GetBool()
-	for page := range slices.Chunk(h.directory.entries, pageLength) {
-		digest, logged := r.GetUint32(), listLoggedEntries(page)
-		if len(logged) > 0 && digest != computePageDigest(logged) {
-			h.sendDescriptors(from, logged...)
-		}
+	for _, page := range h.directory.ListDifferingPages(r) {
+		h.sendDescriptors(from, page...)
 	}
 	if !hasPulled {
 		h.config.Send(from, h.beginPayload(kindDirectoryEnd).Data, false)

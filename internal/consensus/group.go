@@ -11,6 +11,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
+	"github.com/galloway-freight/fencetx/internal/consensus/recovery"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -34,7 +37,7 @@ type group struct {
 	waitForApply func() error
 	logger       *slog.Logger
 
-	directoryEntry *directoryEntry
+	directoryEntry *directory.Entry
 	// descriptor is that of directoryEntry, except while updateMembers runs.
 	descriptor topology.Descriptor
 	// scannedIndex is the last committed entry that was checked for a descriptor.
@@ -57,7 +60,7 @@ type group struct {
 	leader      ident.NodeID
 	term        uint64
 	commitIndex uint64
-	log         entryLog
+	log         entrylog.Log
 
 	appliedIndex uint64
 	// durableIndex is the last entry on the disk of a leader.
@@ -75,9 +78,10 @@ type group struct {
 	deferred         []deferredMessage
 
 	admission  admission
+	suspension suspensionProgress
 	election   election
 	handover   handover
-	recovery   recovery
+	recovery   recovery.Progress
 	relocation relocation
 	checkpointState
 	repairState
@@ -89,9 +93,8 @@ type group struct {
 
 // member is another replica of a group.
 type member struct {
-	peer    *peer
-	rank    int
-	isVoter bool
+	peer *peer
+	rank int
 	// firstVersion is that of the descriptor with which this replica learned of the member. A message of an
 	// earlier version may be from or for a replica that has since been deleted.
 	firstVersion uint64
@@ -99,20 +102,20 @@ type member struct {
 	isEligible, isRecovered bool
 	// isAckUrgent is the flagUrgent of the member's last append.
 	isAckUrgent bool
-	// report is the member's last answer to a position request, received at reportedAt.
-	report     positionReport
-	reportedAt time.Duration
+	// receivedAt is the time of the member's last message of any kind.
+	receivedAt time.Duration
 	digest     digest
+	recovery.Member
 	memberAdmission
 	follower
 }
 
 func (m *member) getRaftID() uint64 { return uint64(m.peer.id) }
 
-func newGroup(h *Host, e *directoryEntry) *group {
-	g := &group{host: h, id: e.id, directoryEntry: e, logger: h.config.Logger.With("group", e.id)}
-	g.machine, g.waitForApply = h.config.OpenMachine(e.id)
-	g.setDescriptor(e.descriptor)
+func newGroup(h *Host, e *directory.Entry) *group {
+	g := &group{host: h, id: e.Group, directoryEntry: e, logger: h.config.Logger.With("group", e.Group)}
+	g.machine, g.waitForApply = h.config.OpenMachine(e.Group)
+	g.setDescriptor(e.Descriptor)
 	return g
 }
 
@@ -184,10 +187,11 @@ func (g *group) runTimers() {
 	g.processReady()
 	g.ensureIncarnation()
 	g.advanceBlankState()
-	if !g.recovery.isComplete && g.isMember() {
+	if !g.recovery.IsComplete() && g.isMember() {
 		g.advanceRecovery()
 	}
 	g.advanceAdmission()
+	g.advanceSuspension()
 	g.queryVoters()
 	g.expireInboundSnapshot()
 	switch {
@@ -253,12 +257,12 @@ func (g *group) setState(state raft.StateType, leader ident.NodeID) {
 // applyCommitted may run ahead of the local disk, because a quorum holds each committed entry.
 func (g *group) applyCommitted() {
 	for g.appliedIndex < g.commitIndex && g.host.err == nil && !g.isCheckpointDamaged() {
-		entry := g.log.getEntry(g.appliedIndex + 1)
+		entry := g.log.GetEntry(g.appliedIndex + 1)
 		if g.mustPostponeEntry(entry.Data) {
 			return
 		}
 		g.appliedIndex++
-		g.bytesSinceCheckpoint += getEntryBytes(entry)
+		g.bytesSinceCheckpoint += entrylog.GetEntryBytes(entry)
 		if isDescriptorEntry(entry.Data) {
 			continue
 		}
@@ -296,7 +300,7 @@ func (g *group) compactLog() {
 		// The log must continue the snapshot that repairs the replica, and a peer may have to copy it.
 		return
 	}
-	for g.log.base.index < g.appliedIndex && g.log.byteCount > g.host.config.RetainedBytes/8 && !g.isFirstEntryNeeded() {
-		g.log.dropFirst()
+	for g.log.Base.Index < g.appliedIndex && g.log.ByteCount > g.host.config.RetainedBytes/8 && !g.isFirstEntryNeeded() {
+		g.log.DropFirst()
 	}
 }

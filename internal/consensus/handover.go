@@ -70,7 +70,7 @@ func (h *Host) GetHandoverTarget(id ident.GroupID) ident.NodeID {
 
 func (g *group) findRequestedSuccessor() *member {
 	h, m := g.host, g.findMember(uint64(g.handover.requested))
-	if m == nil || h.now >= g.handover.requestedUntil || !m.isVoter || !m.isEligible || !g.isReachable(m) ||
+	if m == nil || h.now >= g.handover.requestedUntil || !m.IsVoter || !m.isEligible || !g.isReachable(m) ||
 		h.now-m.replicatedAsOf > requestTimeouts*h.config.ElectionTimeout {
 		return nil
 	}
@@ -90,9 +90,9 @@ func (g *group) trackEligibility(m *member) {
 			m.snapshotBytes = 0
 		}
 		m.replicatedAsOf = m.caughtUpAt
-		m.targetIndex, m.caughtUpAt = g.log.getLastIndex(), now
+		m.targetIndex, m.caughtUpAt = g.log.GetLastIndex(), now
 	}
-	if !m.isVoter || !m.isEligible || now-m.caughtUpAt >= timeout || now-m.heardAt >= timeout {
+	if !m.IsVoter || !m.isEligible || now-m.caughtUpAt >= timeout || now-m.lastReceivedAt >= timeout {
 		m.ineligibleAt = now
 	}
 }
@@ -174,7 +174,7 @@ func (g *group) beginTransfer() {
 // mayRequestCampaign reports that target will have the whole log when the request arrives. A slow leader saves its
 // long round trip: its request follows the last entry on the same lane.
 func (g *group) mayRequestCampaign(target *member) bool {
-	lastIndex := g.log.getLastIndex()
+	lastIndex := g.log.GetLastIndex()
 	return target.matchIndex >= lastIndex || g.host.isSlow(g.host.config.Self) && target.isReplicating && target.nextIndex > lastIndex
 }
 

@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
+	"github.com/galloway-freight/fencetx/internal/consensus/liveness"
+	"github.com/galloway-freight/fencetx/internal/consensus/suspension"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -16,8 +18,7 @@ import (
 const (
 	// ticksPerHeartbeat sets the resolution of all timers.
 	ticksPerHeartbeat = 5
-	// distantPast is the timestamp of an event that has not occurred.
-	distantPast = time.Duration(math.MinInt64 / 2)
+	distantPast       = liveness.DistantPast
 )
 
 // Host runs the replicas of one node. It is not safe for concurrent use.
@@ -28,9 +29,11 @@ type Host struct {
 	groupsByID map[ident.GroupID]*group
 	peers      []*peer
 	peersByID  map[ident.NodeID]*peer
-	watches    map[ident.NodeID]*watch
-	directory  directory
+	watches    liveness.Watches
+	directory  directory.Directory
 	gossip     gossip
+	// unsettled has the entries whose replica the next tick may have to start or delete.
+	unsettled []*directory.Entry
 	// unclaimed has the replayed records of each unknown group with data on the disk. Its order has no effect.
 	unclaimed map[ident.GroupID][]groupRecord
 
@@ -71,12 +74,12 @@ func NewHost(config Config) (*Host, error) {
 		config:     config,
 		groupsByID: map[ident.GroupID]*group{},
 		peersByID:  map[ident.NodeID]*peer{},
-		watches:    map[ident.NodeID]*watch{},
+		watches:    liveness.Watches{},
 		unclaimed:  map[ident.GroupID][]groupRecord{},
 		wal:        sharedLog{log: config.Log},
 		logDamage:  config.Log.GetDamage(),
 	}
-	h.incarnations.table = incarnation.Table{}
+	h.incarnations.table, h.incarnations.suspensions = incarnation.Table{}, suspension.Table{}
 	h.incarnation = h.generateNonce()
 	if err := h.loadReplicas(); err != nil {
 		return nil, err
@@ -109,7 +112,9 @@ func (h *Host) Step(from ident.NodeID, payload []byte) {
 	case kindProbe:
 		h.handleProbe(from)
 	case kindProbeAnswer:
-		h.handleProbeAnswer(from)
+		h.watches.RecordAnswer(from, h.now)
+	case kindEndQuery, kindEndAnswer:
+		h.handleEndMessage(from, kind, &reader)
 	case kindPlacementRequest:
 		h.handlePlacementRequest(&reader)
 	default:
@@ -129,10 +134,11 @@ func (h *Host) handleGroupMessage(from ident.NodeID, kind messageKind, r *wire.R
 	if sender == nil || g == nil || version > g.descriptor.GetVersion() {
 		return
 	}
-	if !sender.isConnected() || tag != h.getSessionTag(sender) {
-		sender.needsHello = true
+	if !sender.HasTag(tag) {
+		sender.RequestHello()
 	} else if m := g.findMember(uint64(from)); m != nil && version >= m.firstVersion {
-		if isAdmitted := g.admitMessage(m, kind, version, r); isAdmitted {
+		g.recordMemberMessage(m)
+		if isAdmitted := g.admitMessage(m, kind, version, r); isAdmitted && !g.isBlocked(m, kind) {
 			g.handleMessage(m, kind, r)
 		}
 	}
@@ -201,7 +207,7 @@ func (h *Host) Advance(elapsed time.Duration) error {
 
 // IsReplicating reports whether a group that this node leads has an uncommitted entry.
 func (h *Host) IsReplicating() bool {
-	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.isServing && g.commitIndex < g.log.getLastIndex() })
+	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.isServing && g.commitIndex < g.log.GetLastIndex() })
 }
 
 // GetSyncDelay returns the time until Advance starts a postponed sync, at most limit.

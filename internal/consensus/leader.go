@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 )
 
 const (
@@ -24,8 +26,8 @@ type follower struct {
 	// hasUnansweredHeartbeat limits the responses that reach the library to one between two heartbeats.
 	hasUnansweredHeartbeat bool
 	// isProbeAllowed lets one empty append pass after a heartbeat response.
-	isProbeAllowed               bool
-	sentAt, heartbeatAt, heardAt time.Duration
+	isProbeAllowed                      bool
+	sentAt, heartbeatAt, lastReceivedAt time.Duration
 	// The member last reached targetIndex, the leader's last index at the previous such time, at caughtUpAt.
 	targetIndex uint64
 	caughtUpAt  time.Duration
@@ -33,7 +35,7 @@ type follower struct {
 	replicatedAsOf time.Duration
 	// isCopyingLog reports that the member copies this learner's log. The last part sent follows copiedAfter.
 	isCopyingLog bool
-	copiedAfter  entryID
+	copiedAfter  entrylog.ID
 	// ineligibleAt is the last time at which the member could not have taken over.
 	ineligibleAt time.Duration
 	transfer     *outboundSnapshot
@@ -48,7 +50,7 @@ func (g *group) beginLeadership() {
 	for _, m := range g.members {
 		g.resetFollower(m)
 		// Slow votes predict slow acknowledgements, so the first quorum check is extended as well.
-		m.heardAt += g.election.timeout - g.host.config.ElectionTimeout
+		m.lastReceivedAt += g.election.timeout - g.host.config.ElectionTimeout
 	}
 }
 
@@ -77,7 +79,7 @@ func (g *group) resetFollower(m *member) {
 	g.stopTransfer(m)
 	now := g.host.now
 	m.follower = follower{
-		heardAt: now, ineligibleAt: now, caughtUpAt: distantPast, replicatedAsOf: distantPast, targetIndex: g.log.getLastIndex(),
+		lastReceivedAt: now, ineligibleAt: now, caughtUpAt: distantPast, replicatedAsOf: distantPast, targetIndex: g.log.GetLastIndex(),
 	}
 }
 
@@ -86,7 +88,7 @@ func (g *group) resetFollower(m *member) {
 // memory only. With the placeholder, every intermediate quorum contains a real one.
 func (g *group) resetProgress(m *member) {
 	addition := raftpb.ConfChangeAddLearnerNode
-	if m.isVoter {
+	if m.IsVoter {
 		addition = raftpb.ConfChangeAddNode
 	}
 	g.applyConfChange(raftpb.ConfChangeAddNode, placeholderRaftID)
@@ -113,22 +115,22 @@ func (g *group) isInFastestQuorum(m *member) bool {
 	fasterCount := 0
 	for _, other := range g.members {
 		isAhead := other.matchIndex > m.matchIndex || other.matchIndex == m.matchIndex && other.rank < m.rank
-		if other.isVoter && isAhead && !g.host.isSlow(other.peer.id) {
+		if other.IsVoter && isAhead && !g.host.isSlow(other.peer.id) {
 			fasterCount++
 		}
 	}
-	return m.isVoter && fasterCount < g.getRemoteQuorum()
+	return m.IsVoter && fasterCount < g.getRemoteQuorum()
 }
 
 func (g *group) isReachable(m *member) bool {
-	return g.host.now-m.heardAt < 2*g.host.config.ElectionTimeout
+	return g.host.now-m.lastReceivedAt < 2*g.host.config.ElectionTimeout
 }
 
 func (g *group) runLeaderTimers() {
 	g.refreshProgress()
 	reachableCount := 0
 	for _, m := range g.members {
-		if m.isVoter && g.isReachable(m) {
+		if m.IsVoter && g.isReachable(m) {
 			reachableCount++
 		}
 		g.sendDueHeartbeat(m)
@@ -147,7 +149,7 @@ func (g *group) runLeaderTimers() {
 // delays its acknowledgements but answers heartbeats, and so stays reachable.
 func (g *group) sendDueHeartbeat(m *member) {
 	now, config := g.host.now, &g.host.config
-	isSilent := now-m.heardAt >= config.ElectionTimeout/2
+	isSilent := now-m.lastReceivedAt >= config.ElectionTimeout/2
 	if now-m.heartbeatAt < config.HeartbeatInterval || now-m.sentAt < config.HeartbeatInterval && !isSilent {
 		return
 	}
@@ -167,7 +169,7 @@ func (g *group) isFirstEntryNeeded() bool {
 	for _, m := range g.members {
 		heldIndex, byteLimit := m.matchIndex, g.host.config.RetainedBytes
 		if m.transfer != nil {
-			heldIndex = max(heldIndex, m.transfer.last.index)
+			heldIndex = max(heldIndex, m.transfer.last.Index)
 		}
 		if g.isReachable(m) {
 			byteLimit = byteLimit*reachableRetentionFactor + m.snapshotBytes
@@ -175,7 +177,7 @@ func (g *group) isFirstEntryNeeded() bool {
 			// A short outage must not cost a copy of a large checkpoint.
 			byteLimit = min(max(byteLimit, g.storedBytes), byteLimit*reachableRetentionFactor)
 		}
-		if heldIndex <= g.log.base.index && g.log.byteCount <= byteLimit || g.awaitsCheckpointAtBase(m) {
+		if heldIndex <= g.log.Base.Index && g.log.ByteCount <= byteLimit || g.awaitsCheckpointAtBase(m) {
 			return true
 		}
 	}
@@ -185,5 +187,5 @@ func (g *group) isFirstEntryNeeded() bool {
 // awaitsCheckpointAtBase reports that m needs the pending checkpoint as its snapshot, and that the first entry in
 // memory follows that checkpoint. Without the entry, the transfer would wait for the next checkpoint, and so on.
 func (g *group) awaitsCheckpointAtBase(m *member) bool {
-	return g.checkpoint != nil && g.checkpoint.manifest.last == g.log.base && m.transfer == nil && g.needsSnapshot(m)
+	return g.checkpoint != nil && g.checkpoint.manifest.last == g.log.Base && m.transfer == nil && g.needsSnapshot(m)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -18,7 +19,7 @@ import (
 // unknown group until SetDescriptor names it.
 
 // lostEntriesKey is in the store from the repair of damage that may have hidden the entries of unknown groups. The node
-// then cannot tell whether it has started such a group before. The value is directoryVersion.
+// then cannot tell whether it has started such a group before. The value is directory.FormatVersion.
 const lostEntriesKey = "l"
 
 // loadLostEntries reads lostEntriesKey.
@@ -37,37 +38,39 @@ func (h *Host) loadReplicas() error {
 		return err
 	}
 	for _, config := range h.config.Groups {
-		e := h.directory.addEntry(config.ID, config.Descriptor)
-		e.hasReplica = e.descriptor.HasMember(h.config.Self)
+		e := h.directory.AddEntry(config.ID, config.Descriptor)
+		if e.Descriptor.HasMember(h.config.Self) {
+			e.ApplyEvent(directory.EventStart)
+		}
 		if err := h.loadEntry(e); err != nil {
 			return err
 		}
 	}
-	for id := ident.GroupID(max(len(h.directory.entries), 1)); h.hasStoredTrace(id); id++ {
+	for id := ident.GroupID(max(len(h.directory.Entries), 1)); h.hasStoredTrace(id); id++ {
 		h.unclaimed[id] = nil
 	}
 	if err := h.config.Log.Replay(h.replayRecord); err != nil {
 		return fmt.Errorf("replay write-ahead log: %w", err)
 	}
 	for _, config := range h.config.Groups {
-		h.claimRecords(h.directory.findEntry(config.ID))
+		h.claimRecords(h.directory.FindEntry(config.ID))
 	}
 	h.restoreReplicas(h.groups...)
 	h.markDamagedCheckpoints()
 	for _, config := range h.config.Groups {
-		h.applyPlan(h.directory.findEntry(config.ID))
+		h.applyPlan(h.directory.FindEntry(config.ID))
 	}
 	return nil
 }
 
 // loadLateGroup is loadReplicas for a group that Config.Groups lacks.
-func (h *Host) loadLateGroup(e *directoryEntry) {
+func (h *Host) loadLateGroup(e *directory.Entry) {
 	if err := h.loadEntry(e); err != nil {
 		h.reportFailure(err)
 		return
 	}
 	h.claimRecords(e)
-	if g := h.groupsByID[e.id]; g != nil {
+	if g := h.groupsByID[e.Group]; g != nil {
 		h.restoreReplicas(g)
 		h.markDamagedCheckpoints()
 	}
@@ -85,26 +88,27 @@ func (h *Host) restoreReplicas(groups ...*group) {
 }
 
 // loadEntry reads e from the store, and adds its replica if the store shows one.
-func (h *Host) loadEntry(e *directoryEntry) error {
-	value, err := h.config.Store.Get(getDirectoryKey(e.id))
-	e.wasStored = err == nil && value != nil
-	if e.wasStored {
-		err = e.decodeValue(value)
+func (h *Host) loadEntry(e *directory.Entry) error {
+	value, err := h.config.Store.Get(directory.GetKey(e.Group))
+	e.WasStored = err == nil && value != nil
+	if e.WasStored {
+		err = e.DecodeValue(value)
 	}
 	if errors.Is(err, storage.ErrDamaged) {
-		e.readError = err
+		e.ReadError = err
 	} else if err != nil {
-		return fmt.Errorf("group %d: read descriptor: %w", e.id, err)
+		return fmt.Errorf("group %d: read descriptor: %w", e.Group, err)
 	}
-	if !e.hasReplica && h.hasStoredKeys(e.id) {
-		if e.wasStored {
-			e.damage.log = "the node had lost its record of the replica, and with it the replica's log"
+	if !e.HasReplica() && h.hasStoredKeys(e.Group) {
+		if e.WasStored {
+			e.Damage.Log = "the node had lost its record of the replica, and with it the replica's log"
 		}
-		e.hasReplica, e.isGenerationUnknown = true, true
+		e.ApplyEvent(directory.EventStart)
+		e.IsGenerationUnknown = true
 	}
-	if e.hasReplica {
-		e.isGenerationUnknown = e.isGenerationUnknown || e.readError != nil
-		e.isDemotionUnchecked = h.config.ChecksDemotions && !e.descriptor.HasVoter(h.config.Self)
+	if e.HasReplica() {
+		e.IsGenerationUnknown = e.IsGenerationUnknown || e.ReadError != nil
+		e.IsDemotionUnchecked = h.config.ChecksDemotions && !e.Descriptor.HasVoter(h.config.Self)
 		h.addGroup(e)
 	}
 	return nil
@@ -120,30 +124,31 @@ func (h *Host) hasStoredKeys(id ident.GroupID) bool {
 }
 
 func (h *Host) hasStoredTrace(id ident.GroupID) bool {
-	value, _ := h.config.Store.Get(getDirectoryKey(id))
+	value, _ := h.config.Store.Get(directory.GetKey(id))
 	return value != nil || h.hasStoredKeys(id)
 }
 
 // claimRecords passes the replayed records of a group to its replica, which it adds if only they show it.
-func (h *Host) claimRecords(e *directoryEntry) {
-	records := h.unclaimed[e.id]
-	delete(h.unclaimed, e.id)
-	if !e.hasReplica && len(records) > 0 && (!e.wasStored || hasLaterDescriptor(records, &e.descriptor)) {
-		e.hasReplica, e.isGenerationUnknown = true, true
+func (h *Host) claimRecords(e *directory.Entry) {
+	records := h.unclaimed[e.Group]
+	delete(h.unclaimed, e.Group)
+	if !e.HasReplica() && len(records) > 0 && (!e.WasStored || hasLaterDescriptor(records, &e.Descriptor)) {
+		e.ApplyEvent(directory.EventStart)
+		e.IsGenerationUnknown = true
 		h.addGroup(e)
 	}
-	mayLackRecords := !e.hasReplica || h.logDamage.Position != 0
-	if e.readError != nil && mayLackRecords {
+	mayLackRecords := !e.HasReplica() || h.logDamage.Position != 0
+	if e.ReadError != nil && mayLackRecords {
 		// The node may have had a replica, or a record of earlier damage to its log.
-		e.damage.log = e.readError.Error()
+		e.Damage.Log = e.ReadError.Error()
 	} else if h.mayHaveLostEntry(e) && mayLackRecords {
-		e.damage.log = "the node has lost its descriptors, and may have had a replica of the group"
+		e.Damage.Log = "the node has lost its descriptors, and may have had a replica of the group"
 	}
-	if e.isGenerationUnknown {
+	if e.IsGenerationUnknown {
 		h.saveEntry(e)
-		h.damageTicket = e.ticket
+		h.damageTicket = e.Ticket
 	}
-	if g := h.groupsByID[e.id]; g != nil {
+	if g := h.groupsByID[e.Group]; g != nil {
 		for _, record := range records {
 			g.replayRecord(record)
 		}
@@ -152,8 +157,8 @@ func (h *Host) claimRecords(e *directoryEntry) {
 }
 
 // mayHaveLostEntry ignores a group whose new replica would be blank anyway, and one that is younger than this process.
-func (h *Host) mayHaveLostEntry(e *directoryEntry) bool {
-	return h.hasLostEntries && !e.wasStored && (e.hasReplica || h.config.GetCreation(e.id) == CreatedInDirectory)
+func (h *Host) mayHaveLostEntry(e *directory.Entry) bool {
+	return h.hasLostEntries && !e.WasStored && (e.HasReplica() || h.config.GetCreation(e.Group) == CreatedInDirectory)
 }
 
 // hasLaterDescriptor reports that the log is more recent than the store, which has stored.

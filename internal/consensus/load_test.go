@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
 func damageDirectoryEntry(disk *memdisk.Disk) {
-	disk.DamageRange(storage.GetPointRange(getDirectoryKey(1)))
+	disk.DamageRange(storage.GetPointRange(directory.GetKey(1)))
 }
 
 func damageWholeStore(disk *memdisk.Disk) { disk.DamageRange(storage.KeyRange{Upper: []byte{0xff}}) }

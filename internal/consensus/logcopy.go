@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
+	"github.com/galloway-freight/fencetx/internal/consensus/liveness"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -16,14 +18,14 @@ import (
 
 // findLogSource returns the member whose log this replica must copy, or nil.
 func (g *group) findLogSource() (source *member) {
-	if g.node == nil || g.leader != 0 || !g.isVoter() || g.coversReports(g.log.getLastID()) {
+	if g.node == nil || g.leader != 0 || !g.isVoter() || g.coversReports(g.log.GetLastID()) {
 		return nil
 	}
 	for _, m := range g.members {
-		if !g.hasRecentReport(m) || !g.coversReports(m.report.last) {
+		if !g.hasRecentReport(m) || !g.coversReports(m.Report.Last) {
 			continue
 		}
-		if m.isVoter && !m.report.isBarredFromLeading {
+		if m.IsVoter && !m.Report.IsBarredFromLeading {
 			return nil
 		}
 		source = m
@@ -32,20 +34,20 @@ func (g *group) findLogSource() (source *member) {
 }
 
 func (g *group) hasRecentReport(m *member) bool {
-	return g.host.now-m.reportedAt <= answeringTimeouts*g.host.config.ElectionTimeout
+	return g.host.now-m.ReportedAt <= liveness.AnsweringTimeouts*g.host.config.ElectionTimeout
 }
 
 // coversReports reports that a log that ends at last needs no copy. A recovered replica needs one only to win the
 // vote of a member that cannot lead.
-func (g *group) coversReports(last entryID) bool {
+func (g *group) coversReports(last entrylog.ID) bool {
 	return g.mayVoteFor(last) && !slices.ContainsFunc(g.members, func(m *member) bool {
-		return m.isVoter && m.report.isBarredFromLeading && g.hasRecentReport(m) && !last.isAtLeast(m.report.last)
+		return m.IsVoter && m.Report.IsBarredFromLeading && g.hasRecentReport(m) && !last.IsAtLeast(m.Report.Last)
 	})
 }
 
 // announceLog sends the report of a voter that cannot lead, because a recovered member requests none.
-func (g *group) announceLog(m *member, candidate entryID) {
-	if g.isVoter() && g.isCheckpointDamaged() && !candidate.isAtLeast(g.log.getLastID()) {
+func (g *group) announceLog(m *member, candidate entrylog.ID) {
+	if g.isVoter() && g.isCheckpointDamaged() && !candidate.IsAtLeast(g.log.GetLastID()) {
 		g.sendPositionReport(m)
 	}
 }
@@ -55,33 +57,33 @@ func (g *group) requestLogCopy() {
 	if source == nil {
 		return
 	}
-	g.raiseTerm(source.report.term)
+	g.raiseTerm(source.Report.Term)
 	if g.inbound == nil {
 		// The transfer IDs of a learner and of the term's leader have no order.
 		g.lastTransferID = transferID{}
 	}
-	committed := g.log.getID(g.commitIndex)
-	if copied := g.recovery.copied; copied.index < committed.index || !g.log.containsEntry(copied) {
-		g.recovery.copied = committed
+	committed := g.log.GetID(g.commitIndex)
+	if copied := g.recovery.Copied; copied.Index < committed.Index || !g.log.ContainsEntry(copied) {
+		g.recovery.Copied = committed
 	}
-	g.sendLogRequest(source, committed, g.recovery.copied)
+	g.sendLogRequest(source, committed, g.recovery.Copied)
 	for _, m := range g.members {
 		if isPrefixSource(m, source) {
-			g.sendLogRequest(m, committed, g.log.getLastID())
+			g.sendLogRequest(m, committed, g.log.GetLastID())
 		}
 	}
 }
 
 // isPrefixSource reports whether m may have to supply the start of the log of source, which may be nil.
 func isPrefixSource(m, source *member) bool {
-	return source != nil && source != m && source.report.isBarredFromLeading && !m.isVoter
+	return source != nil && source != m && source.Report.IsBarredFromLeading && !m.IsVoter
 }
 
-func (g *group) sendLogRequest(m *member, committed, previous entryID) {
+func (g *group) sendLogRequest(m *member, committed, previous entrylog.ID) {
 	w := g.beginMessage(m, kindLogRequest)
 	w.PutUint(g.term)
-	putEntryID(w, committed)
-	putEntryID(w, previous)
+	entrylog.PutID(w, committed)
+	entrylog.PutID(w, previous)
 	g.sendMessage(m, false)
 }
 
@@ -95,33 +97,33 @@ func (g *group) raiseTerm(term uint64) {
 }
 
 func (g *group) handleLogRequest(m *member, r *wire.Reader) {
-	term, committed, previous := getOrdinal(r), getEntryID(r), getEntryID(r)
+	term, committed, previous := entrylog.ReadOrdinal(r), entrylog.ReadID(r), entrylog.ReadID(r)
 	g.processReady()
 	if r.Err != nil || g.node == nil || g.isVoter() && !g.isBarredFromLeading() || g.leader != 0 {
 		return
 	}
 	g.raiseTerm(term)
-	if !g.log.containsEntry(previous) {
+	if !g.log.ContainsEntry(previous) {
 		previous = committed
 	}
-	if previous.index < g.log.base.index && !g.maySendCopySnapshot() {
+	if previous.Index < g.log.Base.Index && !g.maySendCopySnapshot() {
 		// The member may have the entry without knowing that it is committed.
-		previous = g.log.base
+		previous = g.log.Base
 	}
 	// advanceLogCopies sends a snapshot if the entry after previous is no longer in memory.
-	m.isCopyingLog, m.matchIndex, m.nextIndex, m.heardAt = true, committed.index, previous.index+1, g.host.now
+	m.isCopyingLog, m.matchIndex, m.nextIndex, m.lastReceivedAt = true, committed.Index, previous.Index+1, g.host.now
 	isRepeat := previous == m.copiedAfter && g.host.now-m.sentAt < g.host.config.ElectionTimeout
-	if isRepeat || g.getUnsentBytes(m) > 0 || !g.log.containsEntry(previous) {
+	if isRepeat || g.getUnsentBytes(m) > 0 || !g.log.ContainsEntry(previous) {
 		return
 	}
-	entries, err := raftStorage{g}.Entries(previous.index+1, g.log.getLastIndex()+1, maxAppendBytes)
+	entries, err := raftStorage{g}.Entries(previous.Index+1, g.log.GetLastIndex()+1, maxAppendBytes)
 	if err != nil {
 		return
 	}
 	m.copiedAfter, m.sentAt = previous, g.host.now
 	w := g.beginMessage(m, kindLogEntries)
-	putEntryID(w, g.log.getLastID())
-	putEntryID(w, previous)
+	entrylog.PutID(w, g.log.GetLastID())
+	entrylog.PutID(w, previous)
 	w.PutUint(g.commitIndex)
 	encodeEntries(w, entries)
 	g.sendData(m, false, false)
@@ -143,10 +145,10 @@ func (g *group) advanceLogCopies() {
 }
 
 func (g *group) handleLogEntries(m *member, r *wire.Reader) {
-	sourceLast, previous, commitIndex := getEntryID(r), getEntryID(r), getOrdinal(r)
+	sourceLast, previous, commitIndex := entrylog.ReadID(r), entrylog.ReadID(r), entrylog.ReadOrdinal(r)
 	g.processReady()
 	entries := decodeEntries(r, previous, g.term)
-	if r.Err != nil || len(entries) == 0 || !g.log.containsEntry(previous) {
+	if r.Err != nil || len(entries) == 0 || !g.log.ContainsEntry(previous) {
 		return
 	}
 	source := g.findLogSource()
@@ -163,7 +165,7 @@ func (g *group) handleLogEntries(m *member, r *wire.Reader) {
 		return
 	}
 	g.storeCopiedEntries(entries, min(commitIndex, last.GetIndex()))
-	g.recovery.copied = entryID{term: last.GetTerm(), index: last.GetIndex()}
+	g.recovery.Copied = entrylog.ID{Term: last.GetTerm(), Index: last.GetIndex()}
 	g.requestLogCopy()
 }
 
@@ -174,14 +176,14 @@ func (g *group) extendPrefix(entries []*raftpb.Entry, commitIndex uint64) {
 		return
 	}
 	firstIndex, lastIndex := entries[0].GetIndex(), entries[len(entries)-1].GetIndex()
-	if firstIndex > g.log.getLastIndex() || g.commitIndex < firstIndex && firstIndex <= commitIndex {
+	if firstIndex > g.log.GetLastIndex() || g.commitIndex < firstIndex && firstIndex <= commitIndex {
 		g.storeCopiedEntries(entries, min(commitIndex, lastIndex))
 		g.requestLogCopy()
 	}
 }
 
 func (g *group) skipContainedEntries(entries []*raftpb.Entry) []*raftpb.Entry {
-	for len(entries) > 0 && g.log.containsEntry(entryID{term: entries[0].GetTerm(), index: entries[0].GetIndex()}) {
+	for len(entries) > 0 && g.log.ContainsEntry(entrylog.ID{Term: entries[0].GetTerm(), Index: entries[0].GetIndex()}) {
 		entries = entries[1:]
 	}
 	return entries

@@ -77,7 +77,7 @@ func (c *testCluster) requireDamageAfterLateLoad() {
 	node.host.SetDescriptor(1, topology.NewDescriptor(1, 2, 3))
 	g := node.host.groupsByID[1]
 	requireEqual(t, "the node knows of its replica", g != nil, true)
-	requireEqual(t, "setup: the entry is absent", !g.directoryEntry.wasStored && g.directoryEntry.readError == nil, true)
+	requireEqual(t, "setup: the entry is absent", !g.directoryEntry.WasStored && g.directoryEntry.ReadError == nil, true)
 	requireEqual(t, "the log is damaged", g.isLogDamaged(), true)
 }
 

@@ -33,9 +33,9 @@ func (g *group) isMember() bool {
 
 // adoptLoggedDescriptors does not wait for the machine to apply the entries before a descriptor.
 func (g *group) adoptLoggedDescriptors() {
-	for g.scannedIndex = max(g.scannedIndex, g.log.base.index); g.scannedIndex < g.commitIndex; {
+	for g.scannedIndex = max(g.scannedIndex, g.log.Base.Index); g.scannedIndex < g.commitIndex; {
 		g.scannedIndex++
-		data := g.log.getEntry(g.scannedIndex).Data
+		data := g.log.GetEntry(g.scannedIndex).Data
 		if !isDescriptorEntry(data) {
 			continue
 		}
@@ -54,7 +54,7 @@ func (g *group) updateMembers() {
 	h := g.host
 	g.processReady()
 	previous, previousMembers := g.descriptor, g.members
-	g.setDescriptor(g.directoryEntry.descriptor)
+	g.setDescriptor(g.directoryEntry.Descriptor)
 	next := &g.descriptor
 	g.logger.Info("membership changed", "epoch", next.Epoch,
 		"voters", fmt.Sprint(next.Voters), "learners", fmt.Sprint(next.Learners), "placement", fmt.Sprint(next.Placement))
@@ -69,7 +69,7 @@ func (g *group) updateMembers() {
 		h.sendDescriptors(m.peer.id, g.directoryEntry)
 	}
 	h.removeUnusedPeers()
-	g.recovery.nextRequestAt = 0
+	g.recovery.NextRequestAt = 0
 	g.trackPromotion(&previous)
 	if g.node != nil {
 		g.reconfigureNode(&previous)
@@ -79,7 +79,11 @@ func (g *group) updateMembers() {
 // setDescriptor keeps the state of each member that stays.
 func (g *group) setDescriptor(next topology.Descriptor) {
 	var members []*member
-	for rank, id := range next.ListMembers() {
+	ranked := slices.Clone(next.ListMembers())
+	if prefersLast := g.host.config.PrefersLastVoter; len(next.Voters) > 2 && prefersLast != nil && prefersLast(g.id) {
+		ranked[1], ranked[2] = ranked[2], ranked[1]
+	}
+	for rank, id := range ranked {
 		if id == g.host.config.Self {
 			g.rank = rank
 			continue
@@ -88,17 +92,19 @@ func (g *group) setDescriptor(next topology.Descriptor) {
 		if m == nil {
 			m = g.newMember(id, next.GetVersion())
 		}
-		m.rank, m.isVoter = rank, next.HasVoter(id)
+		m.rank, m.IsVoter = rank, next.HasVoter(id)
 		members = append(members, m)
 	}
 	g.descriptor, g.members = next, members
+	g.updateBlockedNode()
 }
 
 func (g *group) newMember(id ident.NodeID, version uint64) *member {
-	m := &member{peer: g.host.registerPeer(id), firstVersion: version, reportedAt: distantPast}
-	if g.recovery.hasJoined {
+	m := &member{peer: g.host.registerPeer(id), firstVersion: version, receivedAt: g.host.now}
+	m.DiscardReport()
+	if g.recovery.HasJoined() {
 		// The node was no voter before this replica's restart, so no forgotten promise was made to it.
-		m.reportedAt = g.host.now
+		m.ReportedAt = g.host.now
 	}
 	g.resetFollower(m)
 	return m

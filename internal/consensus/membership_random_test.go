@@ -72,18 +72,23 @@ func runRandomMembership(t *testing.T, seed uint64) {
 		}
 		injector.injectFault()
 	}
+	fuzzer.requireProgress(injector)
+}
 
+// requireProgress ends the faults, checks every member, and stops the nodes.
+func (f *membershipFuzzer) requireProgress(injector *faultInjector) {
+	c := f.testCluster
 	injector.repairNodes()
 	c.healLinks()
 	c.filter = nil
 	expectedCount := len(c.histories[0].proposals) + 5
 	c.waitUntil("every member recovers and applies new proposals", func() bool {
-		fuzzer.observeDescriptors()
-		return !slices.ContainsFunc(fuzzer.newest.ListMembers(), func(id ident.NodeID) bool {
-			return !fuzzer.isRepaired(c.getNode(id)) || c.getMachine(id).appliedCount < expectedCount
+		f.observeDescriptors()
+		return !slices.ContainsFunc(f.newest.ListMembers(), func(id ident.NodeID) bool {
+			return !f.isRepaired(c.getNode(id)) || c.getMachine(id).appliedCount < expectedCount
 		})
 	})
-	for _, id := range fuzzer.newest.ListMembers() {
+	for _, id := range f.newest.ListMembers() {
 		c.getMachine(id).verifyRecords()
 	}
 	for _, node := range c.nodes {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -421,9 +422,9 @@ func TestCheckpointPrecedesDescriptor(t *testing.T) {
 	c.runFor(40 * time.Millisecond)
 	c.changeMember(1, 3, absent)
 	c.waitUntil("the checkpoint includes the removal", func() bool { return c.getStatus(1).CheckpointIndex == c.getStatus(1).LastIndex })
-	value, err := c.getNode(1).disk.Clone().GetStore().Get(getDirectoryKey(1))
+	value, err := c.getNode(1).disk.Clone().GetStore().Get(directory.GetKey(1))
 	requireEqual(t, "Get error", err, nil)
-	requireEqual(t, "stored descriptor", fmt.Sprintf("%x", value), fmt.Sprintf("%x", c.getNode(1).host.directory.findEntry(1).encodeWrite().Value))
+	requireEqual(t, "stored descriptor", fmt.Sprintf("%x", value), fmt.Sprintf("%x", c.getNode(1).host.directory.FindEntry(1).EncodeWrite().Value))
 }
 
 func TestDescriptorsReachNodesOutsideTheGroup(t *testing.T) {
@@ -451,7 +452,7 @@ func TestProbeNeedsBothDirections(t *testing.T) {
 	}
 }
 
-// The last call before a pause sends no probe, and the pause is slightly shorter than watchTimeouts.
+// The last call before a pause sends no probe, and the pause is slightly shorter than the time after which a watch starts anew.
 func TestUnprobedNodeIsNotSuspected(t *testing.T) {
 	c := newClusterWithSpare(t, Config{})
 	host := c.getNode(1).host

@@ -2,10 +2,10 @@ package consensus
 
 import (
 	"bytes"
-	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/consensus/incarnation"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -37,6 +37,11 @@ const (
 	kindIncarnations
 	// kindDescriptorVersion has only the header of a group's message.
 	kindDescriptorVersion
+	// kindSuspension is the sender's suspension.State, and whether it needs that of the receiver.
+	kindSuspension
+	// kindEndQuery and kindEndAnswer are an endMessage.
+	kindEndQuery
+	kindEndAnswer
 )
 
 type raftFlags byte
@@ -56,8 +61,6 @@ const (
 )
 
 const (
-	// maxOrdinal bounds decoded terms and indexes, so that arithmetic on them cannot overflow.
-	maxOrdinal = math.MaxUint64 >> 2
 	// maxEncoderBytes is the capacity above which the encoding buffer is not reused.
 	maxEncoderBytes = 4 << 20
 )
@@ -76,7 +79,7 @@ func (h *Host) beginPayload(kind messageKind) *wire.Writer {
 // beginMessage returns the encoder, to which the caller adds a body before sendMessage.
 func (g *group) beginMessage(m *member, kind messageKind) *wire.Writer {
 	w := g.host.beginPayload(kind)
-	w.PutFixed(g.host.getSessionTag(m.peer))
+	w.PutFixed(m.peer.GetTag())
 	w.PutUint32(uint32(g.id))
 	w.PutUint(g.descriptor.GetVersion())
 	if kind.hasVector() {
@@ -85,19 +88,15 @@ func (g *group) beginMessage(m *member, kind messageKind) *wire.Writer {
 	return w
 }
 
-func (g *group) sendMessage(m *member, isUrgent bool) {
-	if m.peer.isConnected() {
-		g.host.config.Send(m.peer.id, g.host.encoder.Data, isUrgent)
-	}
+// maySend reports whether the message in the encoder may go to m.
+func (g *group) maySend(m *member) bool {
+	return m.peer.IsConnected() && !g.isBlocked(m, messageKind(g.host.encoder.Data[1]))
 }
 
-func getOrdinal(r *wire.Reader) uint64 {
-	value := r.GetUint()
-	if value > maxOrdinal {
-		r.Fail()
-		return 0
+func (g *group) sendMessage(m *member, isUrgent bool) {
+	if g.maySend(m) {
+		g.host.config.Send(m.peer.id, g.host.encoder.Data, isUrgent)
 	}
-	return value
 }
 
 func encodeRaftMessage(w *wire.Writer, message *raftpb.Message, flags raftFlags) {
@@ -138,12 +137,12 @@ func decodeRaftMessage(r *wire.Reader, from, to uint64) (*raftpb.Message, raftFl
 	d := &decodedMessage{messageType: raftpb.MessageType(r.GetByte()), from: from, to: to}
 	flags := raftFlags(r.GetByte())
 	d.isReject = flags&flagReject != 0
-	d.term, d.logTerm, d.index, d.commit, d.rejectHint = getOrdinal(r), getOrdinal(r), getOrdinal(r), getOrdinal(r), getOrdinal(r)
+	d.term, d.logTerm, d.index, d.commit, d.rejectHint = entrylog.ReadOrdinal(r), entrylog.ReadOrdinal(r), entrylog.ReadOrdinal(r), entrylog.ReadOrdinal(r), entrylog.ReadOrdinal(r)
 	message := &d.message
 	message.Type, message.From, message.To, message.Term = &d.messageType, &d.from, &d.to, &d.term
 	message.LogTerm, message.Index, message.Commit = &d.logTerm, &d.index, &d.commit
 	message.Reject, message.RejectHint = &d.isReject, &d.rejectHint
-	message.Entries = decodeEntries(r, entryID{term: d.logTerm, index: d.index}, d.term)
+	message.Entries = decodeEntries(r, entrylog.ID{Term: d.logTerm, Index: d.index}, d.term)
 	switch d.messageType {
 	case raftpb.MsgVote:
 		if flags&flagTransfer != 0 {
@@ -163,19 +162,19 @@ func decodeRaftMessage(r *wire.Reader, from, to uint64) (*raftpb.Message, raftFl
 
 type decodedEntry struct {
 	entry raftpb.Entry
-	id    entryID
+	id    entrylog.ID
 }
 
 // decodeEntries reads the entries that follow previous. Their terms must ascend up to maxTerm.
-func decodeEntries(r *wire.Reader, previous entryID, maxTerm uint64) []*raftpb.Entry {
+func decodeEntries(r *wire.Reader, previous entrylog.ID, maxTerm uint64) []*raftpb.Entry {
 	var entries []*raftpb.Entry
 	for range r.GetCount() {
-		d := &decodedEntry{id: entryID{term: r.GetUint(), index: previous.index + 1}}
-		if d.id.term < max(previous.term, 1) || d.id.term > maxTerm {
+		d := &decodedEntry{id: entrylog.ID{Term: r.GetUint(), Index: previous.Index + 1}}
+		if d.id.Term < max(previous.Term, 1) || d.id.Term > maxTerm {
 			r.Fail()
 			return nil
 		}
-		d.entry.Term, d.entry.Index, d.entry.Data = &d.id.term, &d.id.index, wire.Retain(r.GetBytes())
+		d.entry.Term, d.entry.Index, d.entry.Data = &d.id.Term, &d.id.Index, wire.Retain(r.GetBytes())
 		entries = append(entries, &d.entry)
 		previous = d.id
 	}

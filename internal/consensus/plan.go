@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -19,52 +21,60 @@ type PlannedGroup struct {
 
 // applyPlan runs whenever e is loaded, before the replica sends or receives a message. The plan is durable, so a
 // restart repeats the steps that a crash has interrupted.
-func (h *Host) applyPlan(e *directoryEntry) {
-	planned, isPlanned := h.config.Plan[e.id]
-	if !isPlanned || planned.Descriptor.GetVersion() <= e.descriptor.GetVersion() {
+func (h *Host) applyPlan(e *directory.Entry) {
+	planned, isPlanned := h.config.Plan[e.Group]
+	if !isPlanned || planned.Descriptor.GetVersion() <= e.Descriptor.GetVersion() {
 		return
 	}
-	g := h.groupsByID[e.id]
-	if !planned.KeepsReplica || g == nil || e.isSetAsideDue {
+	g := h.groupsByID[e.Group]
+	if !planned.KeepsReplica || g == nil || e.IsSetAsideDue() {
 		// The store writes in order, so the replica has left the group before the descriptor is durable.
 		h.setAsideReplica(e)
-	} else if planned.SalvagedLog != nil && convertPosition(*planned.SalvagedLog) == g.log.getLastID() {
+	} else if planned.SalvagedLog != nil && convertPosition(*planned.SalvagedLog) == g.log.GetLastID() {
 		g.startSalvage()
 		return
 	}
 	h.adoptPlannedDescriptor(e)
 }
 
-func (h *Host) adoptPlannedDescriptor(e *directoryEntry) {
+func (h *Host) adoptPlannedDescriptor(e *directory.Entry) {
 	if h.err != nil {
 		return
 	}
-	if !e.isSetAsideDue {
-		e.disputed = nil
-	}
-	e.isGenerationUnknown, e.isDemotionUnchecked = false, false
-	h.adoptDescriptor(e, h.config.Plan[e.id].Descriptor)
+	e.ApplyEvent(directory.EventKeep)
+	e.IsGenerationUnknown, e.IsDemotionUnchecked = false, false
+	h.adoptDescriptor(e, h.config.Plan[e.Group].Descriptor)
 }
 
-func convertPosition(position topology.LogPosition) entryID {
-	return entryID{term: position.Term, index: position.Index}
+func convertPosition(position topology.LogPosition) entrylog.ID {
+	return entrylog.ID{Term: position.Term, Index: position.Index}
 }
 
-func (h *Host) isSalvaging(e *directoryEntry) bool {
-	g := h.groupsByID[e.id]
+func (h *Host) isSalvaging(e *directory.Entry) bool {
+	g := h.groupsByID[e.Group]
 	return g != nil && g.salvageTicket != 0
+}
+
+// getDataGeneration returns the Descriptor.Generation that the replica's data belongs to. The source of a plan has that of
+// the plan even before its salvage has ended, because the second voter has adopted it at once.
+func (g *group) getDataGeneration() uint64 {
+	planned, isPlanned := g.host.config.Plan[g.id]
+	if isPlanned && planned.Descriptor.GetVersion() > g.directoryEntry.Descriptor.GetVersion() {
+		return planned.Descriptor.Generation
+	}
+	return g.directoryEntry.GetReplicaDescriptor().Generation
 }
 
 // isDetachedFromGroup reports that the replica exchanges no message with the members of its descriptor.
 func (g *group) isDetachedFromGroup() bool {
-	return g.directoryEntry.disputed != nil || g.salvageTicket != 0
+	return g.directoryEntry.IsDetached() || g.salvageTicket != 0
 }
 
 // ListLoggedDescriptors returns the descriptors in the log of a hosted group that are not known to be committed.
 func (h *Host) ListLoggedDescriptors(id ident.GroupID) (descriptors []topology.Descriptor) {
 	g := h.groupsByID[id]
-	for index := max(g.scannedIndex, g.log.base.index) + 1; index <= g.log.getLastIndex(); index++ {
-		if data := g.log.getEntry(index).Data; isDescriptorEntry(data) {
+	for index := max(g.scannedIndex, g.log.Base.Index) + 1; index <= g.log.GetLastIndex(); index++ {
+		if data := g.log.GetEntry(index).Data; isDescriptorEntry(data) {
 			descriptors = append(descriptors, topology.GetDescriptor(&wire.Reader{Data: data[1:]}))
 		}
 	}

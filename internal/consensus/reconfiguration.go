@@ -28,17 +28,20 @@ type Replication struct {
 	HasPendingDescriptor bool
 }
 
+// GetStoredBytes estimates the compressed size of the checkpoint of a hosted group.
+func (h *Host) GetStoredBytes(id ident.GroupID) int { return h.groupsByID[id].storedBytes }
+
 // GetReplication describes a group between BecomeLeader and StepDown.
 func (h *Host) GetReplication(id ident.GroupID) Replication {
 	g := h.groupsByID[id]
 	result := Replication{Descriptor: g.descriptor, HasPendingDescriptor: g.hasPendingDescriptor()}
-	if g.recovery.isComplete {
+	if g.recovery.IsComplete() {
 		result.Current = append(result.Current, h.config.Self)
 	}
 	for _, m := range g.members {
 		if g.isCurrent(m) {
 			result.Current = append(result.Current, m.peer.id)
-		} else if !m.isVoter && g.isReachable(m) {
+		} else if !m.IsVoter && g.isReachable(m) {
 			result.IsCopying = true
 		}
 	}

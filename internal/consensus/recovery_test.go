@@ -117,8 +117,9 @@ func TestOldDiskVotesTwice(t *testing.T) {
 		c.waitUntil("node 3 has heard both members", func() bool { return c.getStatus(3).Term == contestedTerm })
 		// Node 1 requests a vote in that term, as it would after a delayed pre-vote.
 		otherCandidate := c.getNode(1).host.groups[0]
-		last := otherCandidate.log.getLastID()
-		otherCandidate.deliverMessage(&raftpb.Message{Type: raftpb.MsgVote.Enum(), To: new(uint64(3)), Term: &contestedTerm, LogTerm: &last.term, Index: &last.index})
+		last := otherCandidate.log.GetLastID()
+		otherCandidate.deliverMessage(&raftpb.Message{Type: raftpb.MsgVote.Enum(), To: new(uint64(3)),
+			Term: &contestedTerm, LogTerm: &last.Term, Index: &last.Index})
 		c.waitUntil("node 1 has stepped down", func() bool { return c.getMachine(1).leaderTerm == 0 })
 		c.waitForLeader(1)
 		requireEqual(t, "node 1 leads a later term", c.getStatus(1).Term > contestedTerm, true)

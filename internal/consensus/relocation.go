@@ -30,7 +30,7 @@ func (g *group) advanceRelocation() {
 	if state.position != 0 && state.position <= h.wal.durablePosition {
 		g.completeRelocation()
 	}
-	pinnedPosition := cmp.Or(g.log.getPositionAfter(g.appliedIndex), g.lastPosition)
+	pinnedPosition := cmp.Or(g.log.GetPositionAfter(g.appliedIndex), g.lastPosition)
 	if g.isMachineEmpty {
 		pinnedPosition = g.firstPosition
 	}
@@ -39,8 +39,8 @@ func (g *group) advanceRelocation() {
 	}
 	if pinnedPosition != 0 && state.position == 0 && g.inbound == nil && h.isDamageSaved() && g.isRelocationDue() {
 		// One record, because a replay of only the first of several would shorten the log.
-		entries := g.log.entries[g.appliedIndex-g.log.base.index:]
-		g.lastPosition = h.wal.appendRecord(g, g.log.getID(g.appliedIndex), entries)
+		entries := g.log.Entries[g.appliedIndex-g.log.Base.Index:]
+		g.lastPosition = h.wal.appendRecord(g, g.log.GetID(g.appliedIndex), entries)
 		state.position, state.index = g.lastPosition, g.appliedIndex
 	}
 }
@@ -48,7 +48,7 @@ func (g *group) advanceRelocation() {
 // isRelocationDue keeps the relocations of all groups together below half of the log's volume.
 func (g *group) isRelocationDue() bool {
 	h, state := g.host, &g.relocation
-	minBytes, appendedBytes := 2*int64(len(h.groups))*int64(g.log.byteCount+minRecordBytes), h.wal.appendedBytes-state.pinnedAtBytes
+	minBytes, appendedBytes := 2*int64(len(h.groups))*int64(g.log.ByteCount+minRecordBytes), h.wal.appendedBytes-state.pinnedAtBytes
 	if g.detached != nil {
 		// A relocation omits the detached entries.
 		return appendedBytes >= minBytes+int64(len(h.groups))*int64(h.config.CheckpointBytes)
@@ -60,13 +60,11 @@ func (g *group) isRelocationDue() bool {
 func (g *group) completeRelocation() {
 	position, index := g.relocation.position, g.relocation.index
 	g.relocation.position = 0
-	for offset := int(max(index, g.log.base.index) - g.log.base.index); offset < len(g.log.positions); offset++ {
-		g.log.positions[offset] = max(g.log.positions[offset], position)
-	}
-	if g.firstPosition != 0 && (index <= g.manifest.last.index || g.isMachineEmpty) {
+	g.log.RaisePositions(index, position)
+	if g.firstPosition != 0 && (index <= g.manifest.last.Index || g.isMachineEmpty) {
 		g.firstPosition = max(g.firstPosition, position)
 	}
-	if pending := g.checkpoint; pending != nil && pending.firstPosition != 0 && index <= pending.manifest.last.index {
+	if pending := g.checkpoint; pending != nil && pending.firstPosition != 0 && index <= pending.manifest.last.Index {
 		pending.firstPosition = max(pending.firstPosition, position)
 	}
 	g.host.truncateLog()

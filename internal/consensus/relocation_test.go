@@ -59,7 +59,7 @@ func TestReplayDropsCheckpointedEntries(t *testing.T) {
 	config.Log = untruncatedLog{config.Log}
 	c.runLoad(20 * time.Second)
 	c.restartNode(2, nil)
-	if byteCount, limit := c.getGroup(2).log.byteCount, 2*smallLimits.CheckpointBytes; byteCount > limit {
+	if byteCount, limit := c.getGroup(2).log.ByteCount, 2*smallLimits.CheckpointBytes; byteCount > limit {
 		t.Errorf("the replay kept %d bytes of entries, expected at most %d", byteCount, limit)
 	}
 	c.waitUntilSettled()

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -29,6 +30,8 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 		g.handlePositionRequest(m, r)
 	case kindPositionReport:
 		g.handlePositionReport(m, r)
+	case kindSuspension:
+		g.handleSuspensionState(m, r)
 	case kindSnapshotChunk:
 		g.handleSnapshotChunk(m, r)
 	case kindSnapshotAck:
@@ -61,16 +64,16 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 			return
 		}
 	case raftpb.MsgHeartbeat:
-		if message.GetCommit() > g.log.getLastIndex() {
+		if message.GetCommit() > g.log.GetLastIndex() {
 			return
 		}
 		g.recordLeaderContact(message.GetTerm())
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if message.GetIndex() > g.log.getLastIndex() {
+		if message.GetIndex() > g.log.GetLastIndex() {
 			return
 		}
 		if message.GetTerm() == g.term {
-			m.heardAt, m.peer.answeredAt = g.host.now, g.host.now
+			m.lastReceivedAt, m.peer.answeredAt = g.host.now, g.host.now
 		}
 		if message.GetTerm() == g.term && messageType == raftpb.MsgHeartbeatResp {
 			// The library may answer each response with a full append, and a resumed follower sends one for
@@ -81,7 +84,7 @@ func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raft
 			m.hasUnansweredHeartbeat, m.isProbeAllowed = false, true
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		candidate := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+		candidate := entrylog.ID{Term: message.GetLogTerm(), Index: message.GetIndex()}
 		g.announceLog(m, candidate)
 		if g.hasDamagedQuorum() {
 			return
@@ -166,17 +169,17 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 	}
 	if g.isCheckpointDamaged() {
 		flags |= flagDamaged
-	} else if g.recovery.isComplete {
+	} else if g.recovery.IsComplete() {
 		flags |= flagRecovered
 	}
-	if g.recovery.isComplete && g.mayCampaign() {
+	if g.recovery.IsComplete() && g.mayCampaign() {
 		flags |= flagEligible
 	}
 	encodeRaftMessage(g.beginMessage(m, kindRaft), message, flags)
 	switch {
 	case message.GetType() == raftpb.MsgApp:
 		g.sendData(m, isUrgent, message.GetIndex() < g.commitIndex)
-	case message.GetType() == raftpb.MsgTimeoutNow && g.handover.isTransferring && m.matchIndex < g.log.getLastIndex():
+	case message.GetType() == raftpb.MsgTimeoutNow && g.handover.isTransferring && m.matchIndex < g.log.GetLastIndex():
 		// The request must not overtake the entries.
 		g.sendData(m, isUrgent, false)
 	default:
@@ -193,11 +196,11 @@ func (g *group) endSession(m *member) {
 	g.processReady()
 	g.discardDeferred(m)
 	m.isEligible, m.isRecovered = false, false
-	g.recovery.nextRequestAt = 0
+	g.recovery.NextRequestAt = 0
 	switch {
 	case g.state != raft.StateLeader:
 		g.suspectLeader(m)
-	case m.isVoter && g.hasRestartedQuorum():
+	case m.IsVoter && g.hasRestartedQuorum():
 		// Those voters may have deposed this leader and forgotten it. The machine checks that only at an election.
 		g.resignLeadership()
 	default:
@@ -209,7 +212,7 @@ func (g *group) endSession(m *member) {
 func (g *group) hasRestartedQuorum() bool {
 	restartedCount := 0
 	for _, m := range g.members {
-		if m.isVoter && !m.isRecovered {
+		if m.IsVoter && !m.isRecovered {
 			restartedCount++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -21,22 +22,22 @@ var errCopyCanceled = errors.New("the node stops")
 
 // setAsideReplica is deleteReplica for a replica that may have the only copy of an entry. The replica leaves its group
 // at once, and is deleted once Config.SetAside has a durable copy. A restart continues that.
-func (h *Host) setAsideReplica(e *directoryEntry) {
-	if g := h.groupsByID[e.id]; g == nil || !g.hasEntries() {
+func (h *Host) setAsideReplica(e *directory.Entry) {
+	if g := h.groupsByID[e.Group]; g == nil || !g.hasEntries() {
 		h.deleteReplica(e)
-	} else if !e.isSetAsideDue {
+	} else if !e.IsSetAsideDue() {
 		g.detachReplica()
-		e.isSetAsideDue = true
+		e.ApplyEvent(directory.EventSetAside)
 		h.saveEntry(e)
 	}
 	h.markUnsettled(e)
 }
 
 func (g *group) hasEntries() bool {
-	return g.log.getLastIndex() > 0 || g.detached != nil || g.isCheckpointDamaged()
+	return g.log.GetLastIndex() > 0 || g.detached != nil || g.isCheckpointDamaged()
 }
 
-// advanceSetAside takes one step for a replica with isSetAsideDue. The node copies one replica at a time.
+// advanceSetAside takes one step for a replica in directory.ReplicaSetAsideDue. The node copies one replica at a time.
 func (g *group) advanceSetAside() {
 	h := g.host
 	switch current := h.replicaCopy; {
@@ -45,7 +46,7 @@ func (g *group) advanceSetAside() {
 			g.completeSetAside()
 		}
 	case g.checkpoint != nil || g.isInstallingSnapshot():
-	case g.log.base.index > g.manifest.last.index && !g.isMachineEmpty:
+	case g.log.Base.Index > g.manifest.last.Index && !g.isMachineEmpty:
 		// The log in memory has dropped entries that the checkpoint lacks.
 		g.isCheckpointRequested = true
 	default:
@@ -61,7 +62,7 @@ func (g *group) completeSetAside() {
 		g.handleReadError("set the replica aside", err)
 		return
 	}
-	g.logger.Warn("set the replica aside, because it may have entries that its group lacks", "index", g.log.getLastIndex())
+	g.logger.Warn("set the replica aside, because it may have entries that its group lacks", "index", g.log.GetLastIndex())
 	g.host.deleteReplica(g.directoryEntry)
 }
 
@@ -93,9 +94,9 @@ type replicaCopy struct {
 }
 
 func (g *group) newReplicaCopy() *replicaCopy {
-	store, last := g.host.config.Store, g.log.getLastID()
+	store, last := g.host.config.Store, g.log.GetLastID()
 	c := &replicaCopy{finished: make(chan struct{})}
-	c.replica = storage.SetAsideReplica{Group: g.id, Term: last.term, Index: last.index}
+	c.replica = storage.SetAsideReplica{Group: g.id, Term: last.Term, Index: last.Index}
 	readable := storage.DamageList{{KeyRange: GetKeyRange(g.id)}}
 	for _, damaged := range store.GetIntegrity().Damage {
 		readable = readable.SubtractRanges(damaged.KeyRange)
@@ -110,11 +111,11 @@ func (g *group) newReplicaCopy() *replicaCopy {
 	}
 	records := &recordCollector{}
 	encoder := sharedLog{log: records}
-	encoder.appendRecord(g, g.log.base, g.log.entries)
+	encoder.appendRecord(g, g.log.Base, g.log.Entries)
 	if g.detached != nil {
-		encoder.appendRecord(g, g.detached.base, g.detached.entries)
+		encoder.appendRecord(g, g.detached.Base, g.detached.Entries)
 	}
-	c.finalWrites = append(records.writes, g.directoryEntry.encodeWrite())
+	c.finalWrites = append(records.writes, g.directoryEntry.EncodeWrite())
 	return c
 }
 
@@ -204,7 +205,7 @@ func (setAsideLog) GetDurable() (storage.Position, error) { return 1, nil }
 // It is only for a Host on read-only storage that exchanges no message.
 func (h *Host) ApplyWholeLogs() error {
 	for _, g := range h.groups {
-		g.commitIndex = g.log.getLastIndex()
+		g.commitIndex = g.log.GetLastIndex()
 		for previous := g.commitIndex; previous != g.appliedIndex; {
 			previous = g.appliedIndex
 			g.applyCommitted()

@@ -40,7 +40,7 @@ func newClusterWithCompactedLog(t *testing.T) *testCluster {
 	c.waitUntilSettled()
 	c.runFor(time.Second)
 	g := c.getNode(3).host.groupsByID[1]
-	requireEqual(t, "the log starts after the checkpoint", g.log.base.index > g.manifest.last.index, true)
+	requireEqual(t, "the log starts after the checkpoint", g.log.Base.Index > g.manifest.last.Index, true)
 	return c
 }
 

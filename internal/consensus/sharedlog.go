@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -36,13 +37,13 @@ type sharedLog struct {
 
 // appendRecord passes entry data to the log without a copy. A part keeps its content when headers
 // grows into a new array.
-func (l *sharedLog) appendRecord(g *group, previous entryID, entries []*raftpb.Entry) storage.Position {
+func (l *sharedLog) appendRecord(g *group, previous entrylog.ID, entries []*raftpb.Entry) storage.Position {
 	w := &l.headers
 	w.Data = append(w.Data[:0], recordVersion)
 	w.PutUint32(uint32(g.id))
 	w.PutUint(g.term)
 	w.PutUint(g.commitIndex)
-	putEntryID(w, previous)
+	entrylog.PutID(w, previous)
 	w.PutCount(len(entries))
 	parts := append(l.parts[:0], w.Data)
 	for _, entry := range entries {
@@ -111,13 +112,13 @@ func (h *Host) GetSyncDuration() time.Duration {
 
 // writeRecord appends the group's term, its commit index and entries to both logs.
 func (g *group) writeRecord(entries []*raftpb.Entry) {
-	previous := g.log.getLastID()
+	previous := g.log.GetLastID()
 	if len(entries) > 0 {
-		previous = g.log.getID(entries[0].GetIndex() - 1)
+		previous = g.log.GetID(entries[0].GetIndex() - 1)
 	}
 	g.lastPosition = g.host.wal.appendRecord(g, previous, entries)
 	if len(entries) > 0 {
-		g.log.appendEntries(entries, g.lastPosition)
+		g.log.AppendEntries(entries, g.lastPosition)
 	}
 	if g.firstPosition == 0 {
 		g.firstPosition = g.lastPosition
@@ -129,7 +130,7 @@ func (g *group) writeRecord(entries []*raftpb.Entry) {
 
 func (h *Host) replayRecord(position storage.Position, record []byte) error {
 	if len(record) > 0 && record[0] == nodeRecordTag {
-		h.wal.lastPosition, h.nodeRecord = position, nodeRecord{replayed: record[1:], position: position}
+		h.wal.lastPosition, h.nodeRecord = position, nodeRecord{replayed: record[1:], positions: []storage.Position{position}}
 		return nil
 	}
 	if len(record) > 0 && record[0] == incarnationRecordTag {
@@ -140,7 +141,7 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 	if version := r.GetByte(); version != recordVersion {
 		return fmt.Errorf("record %d has format version %d, expected %d", position, version, recordVersion)
 	}
-	groupID, term, commitIndex, previous := ident.GroupID(r.GetUint32()), getOrdinal(r), getOrdinal(r), getEntryID(r)
+	groupID, term, commitIndex, previous := ident.GroupID(r.GetUint32()), entrylog.ReadOrdinal(r), entrylog.ReadOrdinal(r), entrylog.ReadID(r)
 	decoded := groupRecord{position: position, term: term, commitIndex: commitIndex, previous: previous, entries: decodeEntries(r, previous, term)}
 	if r.HasMore() {
 		r.GetInt()
@@ -169,7 +170,7 @@ func (h *Host) replayRecord(position storage.Position, record []byte) error {
 type groupRecord struct {
 	position          storage.Position
 	term, commitIndex uint64
-	previous          entryID
+	previous          entrylog.ID
 	entries           []*raftpb.Entry
 	isLogDamaged      bool
 	isBlank           bool
@@ -190,15 +191,15 @@ func (g *group) replayRecord(record groupRecord) {
 	}
 	g.commitIndex = commitIndex
 	// A gap is a truncated prefix or an installed snapshot. checkReplayedLogs verifies the result.
-	if isNewReplica || !g.log.containsEntry(previous) {
-		g.log = entryLog{base: previous}
+	if isNewReplica || !g.log.ContainsEntry(previous) {
+		g.log = entrylog.Log{Base: previous}
 	}
 	if len(entries) > 0 {
-		g.log.appendEntries(entries, position)
+		g.log.AppendEntries(entries, position)
 	}
 	// The log may be much longer than what follows the checkpoint. Committed entries are never replaced.
-	for g.log.base.index < min(g.manifest.last.index, commitIndex) && g.log.byteCount > g.host.config.RetainedBytes {
-		g.log.dropFirst()
+	for g.log.Base.Index < min(g.manifest.last.Index, commitIndex) && g.log.ByteCount > g.host.config.RetainedBytes {
+		g.log.DropFirst()
 	}
 }
 
@@ -210,10 +211,7 @@ func (h *Host) truncateLog() {
 	if h.deletionTicket > h.durableTicket {
 		return
 	}
-	position := h.wal.durablePosition + 1
-	if h.nodeRecord.position != 0 {
-		position = min(position, h.nodeRecord.position)
-	}
+	position := h.nodeRecord.limitTruncation(&h.wal, h.wal.durablePosition+1)
 	for _, g := range h.groups {
 		if g.firstPosition != 0 {
 			position = min(position, g.firstPosition)

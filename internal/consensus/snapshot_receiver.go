@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -22,7 +23,7 @@ const (
 type inboundSnapshot struct {
 	sender *member
 	id     transferID
-	last   entryID
+	last   entrylog.ID
 	// isRepair reports that the snapshot replaces a damaged checkpoint.
 	isRepair bool
 	// The chunks from durableCount to receivedCount are in batches, and then in chunks.
@@ -30,7 +31,7 @@ type inboundSnapshot struct {
 	batches                     []chunkBatch
 	chunks                      [][]byte
 	lastKey                     []byte
-	heardAt                     time.Duration
+	lastReceivedAt              time.Duration
 	// installed is the manifest in the batch of the final chunk, or nil before that chunk.
 	installed *manifest
 }
@@ -71,11 +72,11 @@ func iteratePairs(chunks [][]byte) iter.Seq[storage.Write] {
 }
 
 func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
-	id, last, number, isFinal := getTransferID(r), getEntryID(r), r.GetUint(), r.GetBool()
+	id, last, number, isFinal := getTransferID(r), entrylog.ReadID(r), r.GetUint(), r.GetBool()
 	r.Data = wire.Retain(r.Data)
 	chunk := r.Data
 	firstKey, lastKey := checkPairs(r)
-	if r.Err != nil || last.term == 0 || last.term > id.term || id.term == g.divergentTerm {
+	if r.Err != nil || last.Term == 0 || last.Term > id.term || id.term == g.divergentTerm {
 		return
 	}
 	if !g.isInstallingSnapshot() {
@@ -85,11 +86,11 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 		}
 		g.recordLeaderContact(id.term)
 		isRepair := g.isCheckpointDamaged()
-		if isRepair && last.index < g.log.base.index {
+		if isRepair && last.Index < g.log.Base.Index {
 			// The installation would discard entries that the replica has acknowledged.
 			return
 		}
-		if !isRepair && (last.index <= g.commitIndex || g.log.containsEntry(last)) {
+		if !isRepair && (last.Index <= g.commitIndex || g.log.ContainsEntry(last)) {
 			g.acknowledgeSnapshot(m, id, last)
 			return
 		}
@@ -102,7 +103,7 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 	if s == nil || s.id != id || s.last != last {
 		return
 	}
-	s.heardAt = g.host.now
+	s.lastReceivedAt = g.host.now
 	if number == s.receivedCount && s.installed == nil {
 		g.writeChunk(chunk, firstKey, lastKey, isFinal)
 	}
@@ -153,16 +154,16 @@ func (g *group) sendSnapshotAck() {
 
 // acknowledgeSnapshot presents the snapshot to the library as an empty append after last, which the
 // log contains by now. The library's acknowledgement ends the transfer at the leader.
-func (g *group) acknowledgeSnapshot(sender *member, id transferID, last entryID) {
-	if !sender.isVoter {
+func (g *group) acknowledgeSnapshot(sender *member, id transferID, last entrylog.ID) {
+	if !sender.IsVoter {
 		// The sender does not lead. The next request for its log ends the transfer.
-		g.storeCopiedEntries(nil, last.index)
+		g.storeCopiedEntries(nil, last.Index)
 		return
 	}
 	g.recordLeaderContact(id.term)
 	g.stepNode(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(sender.getRaftID()), Term: &id.term,
-		LogTerm: &last.term, Index: &last.index, Commit: &last.index,
+		LogTerm: &last.Term, Index: &last.Index, Commit: &last.Index,
 	})
 }
 
@@ -189,8 +190,8 @@ func (g *group) completeSnapshotWrites() {
 	g.writeRecord(nil)
 	// The machine could read the previous generation until now.
 	g.deleteGeneration(s.installed.generation - 1)
-	g.logger.Info("installed snapshot", "sender", s.sender.peer.id, "index", s.last.index)
-	if g.recovery.hasJoined {
+	g.logger.Info("installed snapshot", "sender", s.sender.peer.id, "index", s.last.Index)
+	if g.recovery.HasJoined() {
 		g.startNode()
 		g.acknowledgeSnapshot(s.sender, s.id, s.last)
 	}
@@ -206,7 +207,7 @@ func (g *group) expireInboundSnapshot() {
 		const congestionFactor = 20
 		timeout *= congestionFactor
 	}
-	if g.host.now-s.heardAt > timeout {
+	if g.host.now-s.lastReceivedAt > timeout {
 		g.discardInboundSnapshot()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -40,12 +41,12 @@ func putTransferID(w *wire.Writer, id transferID) {
 }
 
 func getTransferID(r *wire.Reader) transferID {
-	return transferID{term: getOrdinal(r), sequence: getOrdinal(r)}
+	return transferID{term: entrylog.ReadOrdinal(r), sequence: entrylog.ReadOrdinal(r)}
 }
 
 type outboundSnapshot struct {
 	id   transferID
-	last entryID
+	last entrylog.ID
 	// iterator is nil once the final chunk has been read.
 	iterator storage.Iterator
 	// hasFailed reports a read error, after which a chunk would appear to be the final one.
@@ -59,7 +60,7 @@ type outboundSnapshot struct {
 	// chunks holds the encoded pairs of the chunks from durableCount on.
 	chunks                                  [][]byte
 	durableCount, receivedCount, nextNumber uint64
-	heardAt, retransmitAt                   time.Duration
+	lastReceivedAt, retransmitAt            time.Duration
 }
 
 func (t *outboundSnapshot) getReadCount() uint64 { return t.durableCount + uint64(len(t.chunks)) }
@@ -81,14 +82,14 @@ func countChunkBytes(chunks [][]byte) (byteCount int) {
 }
 
 func (g *group) needsSnapshot(m *member) bool {
-	return (m.repairIndex != 0 || m.nextIndex <= g.log.base.index) && g.isReachable(m)
+	return (m.repairIndex != 0 || m.nextIndex <= g.log.Base.Index) && g.isReachable(m)
 }
 
 func (g *group) advanceTransfer(m *member) {
 	h := g.host
 	isRepair := m.repairIndex != 0
-	if t := m.transfer; t != nil && (!isRepair && (m.nextIndex > g.log.base.index || m.matchIndex >= t.last.index) ||
-		t.hasFailed || h.now-t.heardAt > snapshotIdleTimeouts*h.config.ElectionTimeout) {
+	if t := m.transfer; t != nil && (!isRepair && (m.nextIndex > g.log.Base.Index || m.matchIndex >= t.last.Index) ||
+		t.hasFailed || h.now-t.lastReceivedAt > snapshotIdleTimeouts*h.config.ElectionTimeout) {
 		g.stopTransfer(m)
 	}
 	if m.transfer == nil && g.needsSnapshot(m) {
@@ -100,7 +101,7 @@ func (g *group) advanceTransfer(m *member) {
 	}
 	unsentBytes := g.getUnsentBytes(m)
 	if (unsentBytes > 0 || t.awaitsSender()) && g.isReachable(m) {
-		t.heardAt, t.retransmitAt = h.now, h.now+h.config.ElectionTimeout
+		t.lastReceivedAt, t.retransmitAt = h.now, h.now+h.config.ElectionTimeout
 	}
 	if unsentBytes > snapshotBytesPerTick {
 		return
@@ -113,7 +114,7 @@ func (g *group) advanceTransfer(m *member) {
 
 // isLogOutgrowingTransfer reports that the log has used half of what isFirstEntryNeeded retains beyond the bytes sent.
 func (g *group) isLogOutgrowingTransfer(m *member) bool {
-	return g.log.byteCount-m.transfer.readBytes > g.host.config.RetainedBytes*reachableRetentionFactor/2
+	return g.log.ByteCount-m.transfer.readBytes > g.host.config.RetainedBytes*reachableRetentionFactor/2
 }
 
 // sendChunks sends about snapshotBytesPerTick.
@@ -134,7 +135,7 @@ func (g *group) startTransfer(m *member) {
 		return
 	}
 	// A damaged member may have the later entries itself, and the leader then does not retain them.
-	if g.manifest.last.index < m.repairIndex || max(g.manifest.last.index, m.matchIndex) < g.log.base.index {
+	if g.manifest.last.Index < m.repairIndex || max(g.manifest.last.Index, m.matchIndex) < g.log.Base.Index {
 		g.isCheckpointRequested = true
 		return
 	}
@@ -146,14 +147,14 @@ func (g *group) startTransfer(m *member) {
 	}
 	if m.snapshotBytes > 0 {
 		// The log outgrew its limit during the last transfer. Doubling the limit makes the number of repeats logarithmic.
-		m.snapshotBytes += max(g.log.byteCount, h.config.RetainedBytes*reachableRetentionFactor)
+		m.snapshotBytes += max(g.log.ByteCount, h.config.RetainedBytes*reachableRetentionFactor)
 	}
 	h.lastTransferID++
 	m.transfer = &outboundSnapshot{
 		id: transferID{term: g.term, sequence: h.lastTransferID}, last: g.manifest.last, iterator: iterator,
-		heardAt: h.now, retransmitAt: h.now + h.config.ElectionTimeout,
+		lastReceivedAt: h.now, retransmitAt: h.now + h.config.ElectionTimeout,
 	}
-	g.logger.Info("sending snapshot", "target", m.peer.id, "index", g.manifest.last.index)
+	g.logger.Info("sending snapshot", "target", m.peer.id, "index", g.manifest.last.Index)
 }
 
 func (g *group) stopTransfer(m *member) {
@@ -187,7 +188,7 @@ func (g *group) sendChunk(m *member) (isSent bool) {
 	}
 	w := g.beginMessage(m, kindSnapshotChunk)
 	putTransferID(w, t.id)
-	putEntryID(w, t.last)
+	entrylog.PutID(w, t.last)
 	w.PutUint(t.nextNumber)
 	w.PutBool(t.iterator == nil && t.nextNumber+1 == t.getReadCount())
 	w.Data = append(w.Data, t.chunks[t.nextNumber-t.durableCount]...)
@@ -228,7 +229,7 @@ func (g *group) handleSnapshotAck(m *member, r *wire.Reader) {
 	if r.Err != nil || t == nil || t.id != id || durableCount > receivedCount || receivedCount > t.getReadCount() {
 		return
 	}
-	t.heardAt, m.heardAt = h.now, h.now
+	t.lastReceivedAt, m.lastReceivedAt = h.now, h.now
 	if receivedCount > t.receivedCount {
 		t.receivedCount, t.nextNumber = receivedCount, max(t.nextNumber, receivedCount)
 		t.retransmitAt = h.now + h.config.ElectionTimeout

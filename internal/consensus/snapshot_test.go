@@ -155,7 +155,7 @@ func TestCheckpointsYieldToAnInboundSnapshot(t *testing.T) {
 	}
 	c.waitUntil("no checkpoint is pending", func() bool { return countPending() == 0 })
 	for _, g := range host.groups {
-		g.isCheckpointRequested, g.manifest.last.index = true, 0
+		g.isCheckpointRequested, g.manifest.last.Index = true, 0
 	}
 	host.groups[0].inbound = &inboundSnapshot{}
 	requireEqual(t, "pending checkpoints during a transfer", startDueCheckpoints(), 1)
@@ -179,7 +179,7 @@ func TestCheckpointsBoundTheLogs(t *testing.T) {
 		if count := node.disk.GetLog().GetRecordCount(); count > 200 {
 			t.Errorf("node %d retains %d records of 2000, expected at most 200", node.id, count)
 		}
-		if byteCount := node.host.groups[0].log.byteCount; byteCount > config.RetainedBytes {
+		if byteCount := node.host.groups[0].log.ByteCount; byteCount > config.RetainedBytes {
 			t.Errorf("node %d keeps %d bytes in memory, expected at most %d", node.id, byteCount, config.RetainedBytes)
 		}
 	}
@@ -210,7 +210,7 @@ func TestShortOutageNeedsNoSnapshotOfLargeCheckpoint(t *testing.T) {
 	c.waitUntilSettled()
 	c.isolateNode(3)
 	c.proposalRate = 1
-	c.waitUntil("the log exceeds RetainedBytes", func() bool { return c.getNode(1).host.groups[0].log.byteCount > 3*smallLimits.RetainedBytes })
+	c.waitUntil("the log exceeds RetainedBytes", func() bool { return c.getNode(1).host.groups[0].log.ByteCount > 3*smallLimits.RetainedBytes })
 	c.proposalRate = 0
 	c.runFor(2 * time.Second)
 	c.healLinks()

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -76,17 +77,17 @@ func (h *Host) GetStatus() []GroupStatus {
 	for index, g := range h.groups {
 		statuses[index] = GroupStatus{
 			Group: g.id, Role: g.getRole(), Term: g.term, Epoch: g.descriptor.Epoch, Leader: g.leader,
-			Generation:      g.directoryEntry.getReplicaDescriptor().Generation,
-			CheckpointIndex: g.manifest.last.index, AppliedIndex: g.appliedIndex,
-			CommitIndex: g.commitIndex, LastIndex: g.log.getLastIndex(), LastTerm: g.log.getLastID().term,
-			IsRecovered: g.recovery.isComplete && g.directoryEntry.damage.getReason() == "",
+			Generation:      g.getDataGeneration(),
+			CheckpointIndex: g.manifest.last.Index, AppliedIndex: g.appliedIndex,
+			CommitIndex: g.commitIndex, LastIndex: g.log.GetLastIndex(), LastTerm: g.log.GetLastID().Term,
+			IsRecovered: g.recovery.IsComplete() && g.directoryEntry.Damage.GetReason() == "",
 			Damage:      g.getReportedDamage(), IsCheckpointDamaged: g.isCheckpointDamaged(), RepairCount: g.repairCount,
 			VerifiedIndex: g.verifiedIndex, IsDigestDisputed: g.isDigestDisputed(),
 			IsCheckpointLost: g.isCheckpointLost(), IsDivergent: h.GetDivergentTerm(g.id) != 0,
 			MayLackEntries: g.mayLackEntries() || !g.hasEntries(),
-			HasBlankQuorum: !g.recovery.isComplete && g.hasBlankQuorum(),
+			HasBlankQuorum: !g.recovery.IsComplete() && g.hasBlankQuorum(),
 			WaitingFor:     g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
-			IsSetAsideDue: g.directoryEntry.isSetAsideDue,
+			IsSetAsideDue: g.directoryEntry.IsSetAsideDue(),
 		}
 	}
 	return statuses
@@ -100,8 +101,8 @@ func isProposal(data []byte) bool {
 func (h *Host) IterateUnapplied(id ident.GroupID) iter.Seq2[uint64, []byte] {
 	g := h.groupsByID[id]
 	return func(yield func(uint64, []byte) bool) {
-		for index := max(g.appliedIndex, g.log.base.index) + 1; index <= g.log.getLastIndex(); index++ {
-			entry := g.log.getEntry(index)
+		for index := max(g.appliedIndex, g.log.Base.Index) + 1; index <= g.log.GetLastIndex(); index++ {
+			entry := g.log.GetEntry(index)
 			if isProposal(entry.Data) && !yield(entry.GetTerm(), entry.Data) {
 				return
 			}
@@ -113,13 +114,13 @@ func (g *group) getRole() Role {
 	switch {
 	case g.state == raft.StateLeader:
 		return RoleLeader
-	case g.directoryEntry.disputed != nil && !g.directoryEntry.isSetAsideDue:
+	case g.directoryEntry.GetState() == directory.ReplicaDisputed:
 		return RoleDisputed
 	case !g.isMember():
 		return RoleRemoved
 	case !g.isVoter():
 		return RoleLearner
-	case !g.recovery.isComplete || g.isCheckpointDamaged():
+	case !g.recovery.IsComplete() || g.isCheckpointDamaged():
 		return RoleRecovering
 	case g.state == raft.StateFollower:
 		return RoleFollower
@@ -129,12 +130,12 @@ func (g *group) getRole() Role {
 }
 
 func (g *group) getAwaitedMembers() []ident.NodeID {
-	if g.recovery.isComplete || g.leader != 0 || !g.isMember() {
+	if g.recovery.IsComplete() || g.leader != 0 || !g.isMember() {
 		return nil
 	}
 	var awaited []ident.NodeID
 	for _, m := range g.members {
-		if g.host.now-m.reportedAt > g.host.config.ElectionTimeout {
+		if g.host.now-m.ReportedAt > g.host.config.ElectionTimeout {
 			awaited = append(awaited, m.peer.id)
 		}
 	}

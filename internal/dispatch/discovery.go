@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
@@ -19,6 +20,9 @@ const (
 	maxNodesPerSite = 4
 	maxSiteCount    = 8
 )
+
+// minNodesPerSite is the count up to which nodes that lead no coordinator complete a site's endpoints.
+const minNodesPerSite = 3
 
 // clusterView is what a Pool derives from one description of the cluster. It is immutable.
 type clusterView struct {
@@ -98,7 +102,7 @@ func (p *Pool) discoverEndpoints(view *clusterView) (err error) {
 	// With a HomeSite, one of Config.URLs comes last unless it is near that site.
 	configuredURLs := view.excludeRemovedNodes(p.config.URLs)
 	urls := slices.Concat(listNearestURLs(cluster, homeIndex), configuredURLs)
-	preferredCount := min(len(cluster.Sites[homeIndex].Nodes), maxNodesPerSite)
+	preferredCount := len(selectSiteURLs(cluster.Sites[homeIndex]))
 	if p.config.HomeSite == "" {
 		urls = slices.Concat(configuredURLs, urls)
 		preferredCount += len(configuredURLs)
@@ -185,14 +189,15 @@ func (s *stream) fetchDescription() {
 // buildTopology returns a topology with the nodes' shard IDs and key placement.
 func buildTopology(cluster *rpc.DescribeClusterResponse) (*topology.Topology, error) {
 	var specs []topology.SiteSpec
-	var changes []topology.Change
 	for _, site := range cluster.Sites {
-		if site.IsAdded && len(specs) >= topology.ReplicaCount {
-			changes = append(changes, topology.Change{Kind: topology.ChangeAddSite, Site: site.Name, Node: site.Name,
-				ShardCount: site.ShardCount, CoordinatorCount: site.CoordinatorCount, ReplicaSites: [...]string{specs[0].Name, specs[1].Name}})
-		} else {
-			specs = append(specs, topology.SiteSpec{Name: site.Name, Nodes: []string{site.Name}, ShardCount: int(site.ShardCount), CoordinatorCount: int(site.CoordinatorCount)})
+		if !site.IsAdded {
+			specs = append(specs, topology.SiteSpec{Name: site.Name, Nodes: []string{site.Name},
+				ShardCount: int(site.ShardCount), CoordinatorCount: int(site.CoordinatorCount)})
 		}
+	}
+	changes, err := topologyrecord.DecodeChanges(cluster.ShardMapChanges)
+	if err != nil {
+		return nil, err
 	}
 	initial, err := topology.Build(specs, func(int, int) time.Duration { return 0 })
 	if err != nil {
@@ -202,7 +207,6 @@ func buildTopology(cluster *rpc.DescribeClusterResponse) (*topology.Topology, er
 }
 
 // listNearestURLs returns nodes of the home site, then of the sites with its replicas, then of those with theirs, and so on.
-// Nodes of one site are in random order, which spreads clients over them.
 func listNearestURLs(cluster *rpc.DescribeClusterResponse, homeIndex int) []string {
 	sites := slices.Concat(cluster.Sites[homeIndex:], cluster.Sites[:homeIndex])
 	replicaSites := []string{sites[0].Name}
@@ -224,9 +228,22 @@ func listNearestURLs(cluster *rpc.DescribeClusterResponse, homeIndex int) []stri
 	slices.SortStableFunc(sites, func(left, right *rpc.Site) int { return getRank(left) - getRank(right) })
 	var urls []string
 	for _, site := range sites[:min(len(sites), maxSiteCount)] {
-		for _, index := range rand.Perm(len(site.Nodes))[:min(len(site.Nodes), maxNodesPerSite)] {
-			urls = append(urls, site.Nodes[index].Url)
-		}
+		urls = append(urls, selectSiteURLs(site)...)
 	}
 	return urls
+}
+
+// selectSiteURLs returns the leaders of coordinators first, because another node forwards each transaction and opens
+// its own links for snapshots. The order is otherwise random, which spreads clients over the nodes.
+func selectSiteURLs(site *rpc.Site) []string {
+	var leaderURLs, otherURLs []string
+	for _, index := range rand.Perm(len(site.Nodes)) {
+		if node := site.Nodes[index]; node.LeadsCoordinator {
+			leaderURLs = append(leaderURLs, node.Url)
+		} else {
+			otherURLs = append(otherURLs, node.Url)
+		}
+	}
+	count := min(max(len(leaderURLs), minNodesPerSite), maxNodesPerSite, len(site.Nodes))
+	return slices.Concat(leaderURLs, otherURLs)[:count]
 }

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/container/prefetch"
-
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/virtualtime"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -50,7 +48,6 @@ func newWaiter() *waiter {
 func (w *waiter) awaitResponse(ctx context.Context, kind protocol.RequestKind, cancel func()) protocol.Response {
 	select {
 	case response := <-w.responses:
-		prefetch.CallerFrames()
 		if !virtualtime.IsActive() {
 			waiterPool.Put(w)
 		}

@@ -47,3 +47,17 @@ func TestFailedHomeSiteSpreadsTransactionsOverItsNeighbours(t *testing.T) {
 	first, _ := p.selectStream(t.Context(), &retry, 0)
 	requireHosts(retry, first.endpoint.url.Host)
 }
+
+func TestLargeSiteOffersOnlyTheLeadersOfItsCoordinators(t *testing.T) {
+	site := &rpc.Site{}
+	for index := range 75 {
+		site.Nodes = append(site.Nodes, &rpc.Node{Url: fmt.Sprint(index), LeadsCoordinator: index == 0 || index == 3 || index == 6})
+	}
+	if urls := slices.Sorted(slices.Values(selectSiteURLs(site))); !slices.Equal(urls, []string{"0", "3", "6"}) {
+		t.Errorf("the nodes are %v, expected the three leaders", urls)
+	}
+	site.Nodes[0].LeadsCoordinator, site.Nodes[6].LeadsCoordinator = false, false
+	if urls := selectSiteURLs(site); len(urls) != minNodesPerSite || urls[0] != "3" {
+		t.Errorf("the nodes are %v, expected the leader and then two others", urls)
+	}
+}

@@ -15,7 +15,8 @@ func TestConfiguredURLOfARemovedNodeIsNotUsed(t *testing.T) {
 		isExpected bool
 	}{{"original", "first", true}, {"replacement", "other", false}, {"replacement", "other", false}, {"successor", "first", true}} {
 		description := &rpc.DescribeClusterResponse{Version: uint32(version)}
-		for index, node := range []*rpc.Node{{Name: step.name, Url: "https://" + step.host + ":7400"}, {Name: "b", Url: "https://b"}, {Name: "c", Url: "https://c"}} {
+		for index, node := range []*rpc.Node{{Name: step.name, Url: "https://" + step.host + ":7400"},
+			{Name: "b", Url: "https://b"}, {Name: "c", Url: "https://c"}} {
 			description.Sites = append(description.Sites, &rpc.Site{Name: "abc"[index : index+1], ShardCount: 1, CoordinatorCount: 1, Nodes: []*rpc.Node{node}})
 		}
 		if err := p.updateView(description); err != nil {

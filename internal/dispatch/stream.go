@@ -124,6 +124,7 @@ func upgradeConnection(ctx context.Context, e *endpoint) (io.ReadWriteCloser, er
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", exchange.Protocol)
+	request.Header.Set(exchange.ShardMapHeader, "changes")
 	response, err := e.pool.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -138,6 +139,9 @@ func upgradeConnection(ctx context.Context, e *endpoint) (io.ReadWriteCloser, er
 	var connectError struct{ Message string }
 	if json.Unmarshal(text, &connectError) == nil {
 		text = []byte(connectError.Message)
+	}
+	if response.StatusCode == http.StatusForbidden && connectError.Message != "" {
+		return nil, txerror.New(txerror.PermissionDenied, "%.200s", text)
 	}
 	if response.StatusCode == http.StatusUnauthorized {
 		return nil, txerror.New(txerror.Unauthenticated, "%.200s", text)
@@ -155,13 +159,18 @@ func (s *stream) runUntilClosed() {
 			return s.framer.WriteFrame(uint32(s.queue.GetInterval().Microseconds()), batch)
 		})
 	})
-	s.cancel(s.receiveBatches())
+	err, loss := s.receiveBatches(), ""
+	// The client itself ends the stream of a silent or a drained node. No request has caused either.
+	if s.ctx.Err() == nil && !errors.Is(err, errDrained) {
+		loss = protocol.DescribeNodeLoss(s.cluster.GetNodeName())
+	}
+	s.cancel(err)
 	s.stopRequests()
 	s.mutex.Lock()
 	pending := s.pending
 	s.pending = nil
 	s.mutex.Unlock()
-	failRequests(maps.Values(pending), fmt.Sprintf("connection to %s lost: %v", s.endpoint.url, context.Cause(s.ctx)))
+	failRequests(maps.Values(pending), fmt.Sprintf("connection to %s lost: %v%s", s.endpoint.url, context.Cause(s.ctx), loss))
 	goroutines.Wait()
 }
 

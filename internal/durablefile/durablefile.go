@@ -142,6 +142,28 @@ func CreateLink(path, linkPath string) error {
 	return syncParent(linkPath)
 }
 
+// ReplaceWithLink makes linkPath a second name of the file at path, in place of any file that it names. It writes a
+// copy instead if the file system refuses the link.
+func ReplaceWithLink(path, linkPath string) error {
+	info, err := os.Stat(path)
+	if err != nil || hasPath(info, linkPath) {
+		return err
+	}
+	target := ResolveLinks(linkPath)
+	temporaryPath := target + ".link"
+	if err := Remove(temporaryPath); err != nil {
+		return err
+	}
+	if os.Link(ResolveLinks(path), temporaryPath) == nil {
+		return errors.Join(os.Rename(temporaryPath, target), syncParent(target))
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return ReplaceContent(linkPath, info.Mode().Perm(), content)
+}
+
 // Remove removes the file at path, if there is one.
 func Remove(path string) error {
 	err := os.Remove(path)

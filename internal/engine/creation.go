@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// describeCreator returns what add-site records of this node.
+// describeCreator returns what a change that adds groups records of this node.
 func (e *Engine) describeCreator() topology.Creator {
 	return topology.Creator{
 		Node:        e.topology.GetNode(e.self).Name,

@@ -5,7 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -21,14 +21,16 @@ type DataStatus struct {
 	// Creator identifies the node's data directory and process.
 	Creator topology.Creator
 	// Progress has an element for each replica.
-	Progress map[ident.GroupID]progress.Status
+	Progress map[ident.GroupID]lossdetection.Status
 	// UnfinishedRestore is the ID of the backup whose restore one of the node's shards waits for, or "".
 	UnfinishedRestore string
+	// ShardsAwaitingTopology has the shards for which shard.Replica.AwaitsTopology holds.
+	ShardsAwaitingTopology []ident.GroupID
 }
 
 func (e *Engine) addDataStatus(status *Status) {
 	status.Integrity, status.DivergedGroups = e.store.GetIntegrity(), e.host.ListDivergedGroups()
-	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]progress.Status, len(e.machines))
+	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]lossdetection.Status, len(e.machines))
 	status.Creator = e.describeCreator()
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.peers.ListInstancePeers())
@@ -49,6 +51,9 @@ func (e *Executor) addRestoreStatus(status *Status) {
 	defer e.mutex.Unlock()
 	for _, replica := range e.shards {
 		status.IsReady = status.IsReady && !replica.HasFailedLeader()
+		if replica.AwaitsTopology() {
+			status.IsReady, status.ShardsAwaitingTopology = false, append(status.ShardsAwaitingTopology, replica.GetGroup())
+		}
 		marker, err := replica.GetRestoreMarker()
 		if err == nil && marker.IsUnfinished() && slices.Contains(e.env.Topology.GetGroup(replica.GetGroup()).Replicas, e.env.Self) {
 			status.IsReady, status.IsSettled, status.UnfinishedRestore = false, false, marker.BackupID

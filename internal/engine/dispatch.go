@@ -1,10 +1,9 @@
 package engine
 
 import (
-	"github.com/galloway-freight/fencetx/internal/container/prefetch"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -17,16 +16,15 @@ func newMessages() (all messages) {
 	for kind := range all {
 		all[kind] = protocol.NewMessage(protocol.MessageKind(kind))
 	}
-	all[protocol.MessageRaft] = nil
+	all[protocol.MessageRaft], all[protocol.MessageHopBatch] = nil, nil
 	return all
 }
 
-func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
+// dispatchMessages handles at least one message of body, and returns those that exceed the budget. A step that lasted
+// for a whole burst would look like a stopped executor (see port.isBlocked).
+func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) (remainder []byte) {
 	r := &e.reader
-	// Another core has written body.
-	readAhead := prefetch.NewReadAhead(body)
 	for frame := (wire.Reader{Data: body}); frame.HasMore(); {
-		readAhead.AdvanceWindow(len(frame.Data))
 		_, kind, fields := link.GetMessage(&frame)
 		e.budget--
 		e.messageCount++
@@ -49,8 +47,13 @@ func (e *Executor) dispatchMessages(from ident.NodeID, body []byte) {
 		if e.run.messages = append(e.run.messages, message); !isInRun || e.run.isFull() {
 			e.handleRun(from)
 		}
+		if e.budget <= 0 {
+			remainder = frame.Data
+			break
+		}
 	}
 	e.handleRun(from)
+	return remainder
 }
 
 func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
@@ -74,8 +77,8 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleCallStatus(from, m)
 	case *protocol.SilentShards:
 		e.runtime.HandleSilentShards(m)
-	case *protocol.CounterWait:
-		e.runtime.HandleCounterWait(m)
+	case *protocol.ScarceCounter:
+		e.runtime.HandleScarceCounter(m)
 	case *protocol.AncestorQuery:
 		e.runtime.HandleAncestorQuery(from, m)
 	case *protocol.Facts:
@@ -138,6 +141,20 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.handleLastCommitQuery(from, m)
 	case *protocol.LastCommit:
 		e.handleLastCommit(m)
+	case *protocol.SplitPage:
+		if leader := e.requireShardLeader(from, m.Target); leader != nil {
+			leader.HandleSplitPage(from, m)
+		}
+	case *protocol.SplitAck:
+		if leader := e.findShardLeader(m.Source); leader != nil {
+			leader.HandleSplitAck(m)
+		}
+	case *protocol.RevoteQuery:
+		e.runtime.HandleRevoteQuery(from, m)
+	case *protocol.RevoteAck:
+		if leader := e.findShardLeader(m.Shard); leader != nil {
+			leader.HandleRevoteAck(m)
+		}
 	}
 }
 
@@ -152,6 +169,7 @@ func (e *Executor) handleCall(from ident.NodeID, call *protocol.Call) {
 		e.env.Links.Send(from, &protocol.Reply{Activity: call.Activity, Status: protocol.ReplyAborted, Err: refusal})
 		return
 	}
+	leader.CountCall()
 	e.runtime.HandleCall(from, leader, call)
 }
 

@@ -1,11 +1,3 @@
-// Package engine is the whole protocol of one node, as deterministic state machines with a mutex each: the Engine
-// has the links, Raft and the shards' followers, and each Executor has shards' leaders, coordinators or snapshots.
-//
-// It has no goroutine and no I/O of its own. Its driver, the node runtime or the simulator, supplies
-// the clock, the disk, the network and the schedulers of user code, and passes it frames and requests. After each
-// batch of input, and when the interval that Flush returned has passed, the driver runs one iteration:
-// Engine.Distribute, then Receive and Advance of each Executor, then Engine.Flush. The executors' part may
-// instead run in parallel with later iterations.
 package engine
 
 import (
@@ -25,11 +17,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
-	"github.com/galloway-freight/fencetx/internal/engine/peers"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/engine/placement"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
-	"github.com/galloway-freight/fencetx/internal/engine/relay"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/peers"
+	"github.com/galloway-freight/fencetx/internal/network/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -60,6 +52,8 @@ type Config struct {
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
 	// evidence of a loss.
 	KnowsAllPeers func() bool
+	// IsPortClosed, unless nil, reports that the peer's machine has refused the last connection attempt.
+	IsPortClosed func(peer ident.NodeID) bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
@@ -68,12 +62,16 @@ type Config struct {
 	GetBusyTime func(index int) time.Duration
 	// ProcessorCount is the number of threads that can run at once, or 0 if it is unknown.
 	ProcessorCount int
+	// ReadMachineLoad is called under the mutex. It may be nil.
+	ReadMachineLoad func() relay.MachineLoad
 	// Wake asks for an iteration. It is called from any goroutine, under a mutex.
 	Wake func()
 	// Schedulers has the scheduler of each element of GetExecutors, and so sets their number.
 	Schedulers []activity.Scheduler
 	Procedures map[string]activity.Procedure
 	Indexes    []protocol.IndexDefinition
+	// ReplicatedPrefixes selects the counters of which the node keeps copies, by the start of their names.
+	ReplicatedPrefixes []string
 	// Seed must be secret and must differ in each run of the node.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -81,6 +79,8 @@ type Config struct {
 	GetMemoryPressure func() protocol.MemoryPressure
 	// Tracer may be nil.
 	Tracer activity.Tracer
+	// ReportRefusal may be nil.
+	ReportRefusal protocol.RefusalReporter
 	// OnCommit, if not nil, observes the decisions that the node's coordinator replicas apply, with repeats.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 	// OnTopology, if not nil, receives each later version or directory that the node adopts, before a frame goes to a
@@ -115,15 +115,18 @@ type Engine struct {
 
 	instance  instance.Resolver
 	lifecycle *generation.Lifecycle
-	progress  *progress.Tracker
+	progress  *lossdetection.Tracker
 
 	health    *health.Monitor
 	offload   health.Offload
 	placement *placement.Planner
 	// ledShards is a buffer of requestHandovers.
-	ledShards   []*topology.Group
-	getBusyTime func(index int) time.Duration
-	isSlow      atomic.Bool
+	ledShards []*topology.Group
+	// rootBusyTime is the last result of measureRootBusyTime.
+	rootBusyTime    time.Duration
+	getBusyTime     func(index int) time.Duration
+	readMachineLoad func() relay.MachineLoad
+	isSlow          atomic.Bool
 
 	// probeTimes has, for each peer that ProbePeers covers, the local time of its first call since the last frame.
 	probeTimes map[ident.NodeID]time.Duration
@@ -141,6 +144,7 @@ type Engine struct {
 	maintenanceTicker timer.Ticker
 	overlayTicker     timer.Ticker
 	peers             peers.Selection
+	leaderLinks       leaderLinks
 	isClosed          bool
 	err               error
 
@@ -264,7 +268,7 @@ func (e *Engine) Close() {
 		}
 	}
 	for _, executor := range e.lockExecutors() {
-		executor.resetActivities(executor.newStopped())
+		executor.resetActivities(executor.newStoppedError())
 	}
 	e.unlockExecutors()
 }

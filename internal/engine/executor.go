@@ -12,11 +12,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/gateway"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/route"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -71,7 +71,8 @@ type Executor struct {
 	isClosed     bool
 	err          error
 
-	mailbox mailbox
+	mailbox   mailbox
+	publisher publisher
 }
 
 func (e *Engine) newExecutor(config *Config, index int, scheduler activity.Scheduler) *Executor {
@@ -81,15 +82,18 @@ func (e *Engine) newExecutor(config *Config, index int, scheduler activity.Sched
 	_, _ = e.random.Read(seed[:]) // It never returns an error.
 	*env = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: config.Settings, Policy: config.Settings.GetPolicy(),
 		Logger: e.logger, Random: rand.NewChaCha8(seed), Clock: &clock.Clock{}, ReadWallClock: config.Clock.GetWall,
-		ReadMonotonicClock: config.Clock.GetMonotonic, Indexes: e.followerEnv.Indexes,
+		ReadMonotonicClock: config.Clock.GetMonotonic, Indexes: e.followerEnv.Indexes, CounterCopies: e.followerEnv.CounterCopies,
 		Propose: executor.addProposal, Fail: executor.reportFailure, GetMemoryPressure: config.GetMemoryPressure}
 	env.Revocations = revocation.NewSet(env.Clock, groupCount, executor.handleRevocation)
 	env.Links = link.NewOutbox(config.Self, e.incarnation, env.Clock)
 	env.Routes = route.NewTable(config.Topology, env.Links, env.Clock)
+	executor.setHasRelays(e.router.HasRelays())
 	env.Gate = executor.newGate()
 	executor.fenceState = fenceState{clock: env.Clock, revocations: env.Revocations}
 	executor.runtime = activity.NewRuntime(activity.Config{Environment: env, Mutex: &executor.mutex, Wake: executor.wakeLoop, Scheduler: scheduler,
-		ExecutorIndex: index, Procedures: config.Procedures, Tracer: config.Tracer})
+		ExecutorIndex: index, Procedures: config.Procedures, Tracer: config.Tracer, ReportRefusal: config.ReportRefusal})
+	env.RunInBackground = executor.runtime.RunInBackground
+	executor.publisher.submit = e.submitUnlessClosed
 	executor.gateway = gateway.New(env, executor.runtime)
 	return executor
 }
@@ -133,8 +137,10 @@ func (e *Executor) handleInput(budget int) {
 			e.handleEvent(&e.commits[index])
 		}
 		clearElements(&e.commits)
-		for ; e.handledCount < len(e.events) && e.budget > 0; e.handledCount++ {
-			e.handleEvent(&e.events[e.handledCount])
+		for e.handledCount < len(e.events) && e.budget > 0 {
+			if isFinished := e.handleEvent(&e.events[e.handledCount]); isFinished {
+				e.handledCount++
+			}
 		}
 		if e.handledCount == len(e.events) {
 			clearElements(&e.events)
@@ -150,19 +156,32 @@ func (e *Executor) GetMessageCounts() (messageCount, callCount uint64) {
 	return e.messageCount, e.callCount
 }
 
-func (e *Executor) handleEvent(input *event) {
+// GetLockWaitCount returns the number of operations that have waited for a lock at the executor's shards.
+func (e *Executor) GetLockWaitCount() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.env.Counters.LockWaits
+}
+
+// handleEvent leaves in a frame the messages that exceed the budget.
+func (e *Executor) handleEvent(input *event) (isFinished bool) {
 	if e.isClosed || e.err != nil {
 		if input.kind == eventSubmit {
-			input.submission.refuseRequest(e.newStopped())
+			input.submission.refuseRequest(e.newStoppedError())
 		}
-		return
+		return true
 	}
-	e.budget -= len(input.data) / bulkBytes * bulkUnits
 	switch env := &e.env; input.kind {
 	case eventFrame:
 		env.Links.SetPeerState(input.peer, input.peerState)
-		e.dispatchMessages(input.peer, input.data)
+		remainder := e.dispatchMessages(input.peer, input.data)
+		e.budget -= (len(input.data) - len(remainder)) / bulkBytes * bulkUnits
+		if input.data = remainder; len(remainder) > 0 {
+			return false
+		}
 		input.recycleBuffer()
+	case eventRound:
+		e.dispatchMessages(input.peer, input.data)
 	case eventLoss:
 		env.Links.SetPeerState(input.peer, input.peerState)
 		env.Routes.HandleLoss(input.peer)
@@ -170,6 +189,7 @@ func (e *Executor) handleEvent(input *event) {
 		env.Links.SetPeerState(input.peer, input.peerState)
 		env.Routes.HandleConnect(input.peer)
 	case eventEntry:
+		e.budget -= len(input.data) / bulkBytes * bulkUnits
 		if err := input.machine.replica.Apply(input.term, input.data); err != nil {
 			e.reportFailure(fmt.Errorf("group %d: apply an entry of term %d: %w", input.machine.group, input.term, err))
 		}
@@ -182,6 +202,7 @@ func (e *Executor) handleEvent(input *event) {
 		input.submission.cancelRequest()
 	}
 	e.runtime.FinishStep()
+	return true
 }
 
 // Advance runs timers and leaders, and publishes the messages and entries so far. With hasOutput, Engine.Flush is due.
@@ -220,6 +241,7 @@ func (e *Executor) advanceLeaders() (hasMore bool) {
 			hasMore = leader.Advance() || hasMore
 			e.runtime.FinishStep()
 			hasMore = hasMore || leader.HasLockWork()
+			e.publishMove(leader)
 		}
 		if batcher := replica.GetBatcher(); batcher != nil {
 			e.batchers = append(e.batchers, batcher)
@@ -265,6 +287,6 @@ func (e *Executor) resetActivities(cause *txerror.Error) {
 	e.runtime.Reset(cause)
 }
 
-func (e *Executor) newStopped() *txerror.Error {
+func (e *Executor) newStoppedError() *txerror.Error {
 	return txerror.New(txerror.Unavailable, "node %s has stopped", e.env.Topology.GetNode(e.env.Self).Name)
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -16,7 +16,7 @@ import (
 // The indexes of the first executor of each kind.
 const shardIndex, coordinatorIndex = 0, 1
 
-// These are the hazard tests (docs/hazards.md) that must stop between the steps of one iteration.
+// These are the hazard tests (docs/internals/hazards.md) that must stop between the steps of one iteration.
 
 // clockLead exceeds what a few steps add to a clock, and is within a lease.
 const clockLead = 100 * time.Millisecond
@@ -119,8 +119,16 @@ func checkCommitSurvivesCheckpoint(t *testing.T, idleStepCount int) {
 	}
 }
 
+// The checkpoint must start in the step that applies the entry, which depends on the phase of the host's ticks.
 func TestCheckpointAfterFailedApply(t *testing.T) {
-	c := startCheckpointingCluster(t)
+	for stepCount := range 10 {
+		c := startCheckpointingCluster(t)
+		c.runSteps(stepCount)
+		checkFailedEntryIsKept(t, c)
+	}
+}
+
+func checkFailedEntryIsKept(t *testing.T, c *lockstepCluster) {
 	c.engines[0].host.Propose(environmenttest.Coordinator, []byte{replication.FormatVersion + 2})
 	c.isErrorExpected = true
 	c.runUntil("failure of the first node", func() bool { return c.engines[0].err != nil })

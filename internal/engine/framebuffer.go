@@ -9,7 +9,7 @@ import (
 // messageBufferPool has the buffers in which the loop passes the messages of a borrowed frame to an executor.
 var messageBufferPool = sync.Pool{New: func() any { return &wire.Writer{} }}
 
-// appendMessage adds an encoded message of frame, which is among the events so far. It copies only a small one.
+// appendMessage adds an encoded message of frame to the events. It copies only a small one.
 func (p *port) appendMessage(frame *event, message []byte) {
 	if len(message) > wire.MaxBorrowedBytes {
 		large := *frame
@@ -17,8 +17,8 @@ func (p *port) appendMessage(frame *event, message []byte) {
 		p.events = append(p.events, large, *frame)
 		return
 	}
-	// A Raft message of frame may have made the engine post the events, or add one.
-	if len(p.events) == 0 || p.events[len(p.events)-1].kind != eventFrame {
+	// A Raft message or a hop batch of frame may have made the engine post the events, or add one.
+	if len(p.events) == 0 || p.events[len(p.events)-1].kind != eventFrame || p.events[len(p.events)-1].peer != frame.peer {
 		p.events = append(p.events, *frame)
 	}
 	e := &p.events[len(p.events)-1]

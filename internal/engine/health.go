@@ -11,12 +11,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// isolationHintDelay is how long a node hears no peer before it tells its clients to prefer another.
+// isolationHintDelay is how long a node hears no other site before it tells its clients to prefer another.
 const isolationHintDelay = 300 * time.Millisecond
 
 // executorLoad is what an executor tells the loop about its work.
 type executorLoad struct {
-	messageCount uint64
+	callCount uint64
 	// startDelay is the result of admission.Gate.GetStartDelay.
 	startDelay time.Duration
 }
@@ -51,11 +51,12 @@ func (e *Engine) monitorHealth() {
 	}
 	load := health.Load{SyncDuration: e.host.GetSyncDuration()}
 	for _, p := range e.portsByKind[kindShard] {
-		load.ShardMessageCount += p.load.messageCount
+		load.ShardCallCount += p.load.callCount
 		if e.getBusyTime != nil {
 			load.ShardBusyTime += e.getBusyTime(p.index)
 		}
 	}
+	load.RootBusyTime = e.measureRootBusyTime()
 	e.health.EndWindow(load)
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
@@ -63,6 +64,20 @@ func (e *Engine) monitorHealth() {
 		e.isSlow.Store(isIsolated || e.health.IsAvoided(e.self))
 		e.requestHandovers()
 	}
+}
+
+// measureRootBusyTime returns health.Load.RootBusyTime at the end of a window.
+func (e *Engine) measureRootBusyTime() time.Duration {
+	if e.getBusyTime == nil {
+		return 0
+	}
+	var longest time.Duration
+	for _, p := range e.rootPorts {
+		busyTime := e.getBusyTime(p.index)
+		longest, p.windowBusyTime = max(longest, busyTime-p.windowBusyTime), busyTime
+	}
+	e.rootBusyTime += longest
+	return e.rootBusyTime
 }
 
 // requestHandovers moves the shards of a slow or late node. Its coordinators stay, and get no new transactions.
@@ -105,5 +120,5 @@ func (e *Engine) initHealth(config *Config) {
 	})
 	e.health.SetTopology(config.Topology)
 	e.placement = placement.NewPlanner(config.Self, e.health)
-	e.getBusyTime = config.GetBusyTime
+	e.getBusyTime, e.readMachineLoad = config.GetBusyTime, config.ReadMachineLoad
 }

@@ -157,7 +157,7 @@ func (e *Engine) AbortTransaction(id ident.TransactionID) *txerror.Error {
 	executor.mutex.Lock()
 	defer executor.mutex.Unlock()
 	if executor.isClosed {
-		return executor.newStopped()
+		return executor.newStoppedError()
 	}
 	defer executor.wakeLoop()
 	return executor.runtime.AbortTransaction(id)

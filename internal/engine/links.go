@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
-	"github.com/galloway-freight/fencetx/internal/engine/relay"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -22,8 +22,17 @@ func (e *Engine) initRouter(config *Config) {
 		GetQueuedBytes:    config.GetQueuedBytes,
 		Deliver:           e.deliverFrame,
 		IsDenylisted:      e.isDenylisted,
+		RevisesPlan:       !e.settings.IsPlacementFixed,
+		ReadMachineLoad:   config.ReadMachineLoad,
+		Logger:            e.logger,
 		AllowsDetours:     !e.settings.IsPlacementFixed,
 	})
+}
+
+// isAtOwnSite is link.Config.IsAtOwnSite.
+func (e *Engine) isAtOwnSite(peer ident.NodeID) bool {
+	node := e.topology.GetNode(peer)
+	return node != nil && node.Site == e.topology.GetNode(e.self).Site
 }
 
 func (e *Engine) initLinks(config *Config, state generation.State) {
@@ -33,9 +42,11 @@ func (e *Engine) initLinks(config *Config, state generation.State) {
 		NodeCount:          len(config.Topology.Nodes),
 		Changes:            config.Topology.Changes,
 		OnTopologyConflict: e.logTopologyConflict,
-		HasNoRaftPeer:      !hasRaftPeer(config.Topology, config.Self),
+		HasNoRaftPeer:      !hasRemoteRaftPeer(config.Topology, config.Self),
+		IsAtOwnSite:        e.isAtOwnSite,
 		GetFrameInterval:   e.getFrameInterval,
 		GetBundleDelay:     e.router.GetBundleDelay,
+		ExpediteFrame:      e.router.ExpediteFrame,
 		IsDirect:           e.router.IsDirect,
 		CommitInterval:     e.settings.ProposalInterval,
 		BulkBytes:          e.settings.BulkMessageBytes,
@@ -45,6 +56,8 @@ func (e *Engine) initLinks(config *Config, state generation.State) {
 		OnGeneration:       e.observeGeneration,
 		OnInstance:         e.handleInstance,
 		Section:            (*frameSections)(e),
+		Hops:               e.router,
+		Marks:              e.progress,
 		Clock:              e.clock,
 		Revocations:        e.revocations,
 		Counters:           &e.counters,
@@ -63,6 +76,7 @@ func (e *Engine) maintainLinks() {
 			}
 		}
 	}
+	e.connectShardLeaders()
 	// With several nodes a site, heartbeats alone divide an idle cluster into parts that share no clock and no topology.
 	if len(e.topology.Nodes) > len(e.topology.Sites) && e.overlayTicker.Fire(e.clock.GetElapsed(), overlayInterval) {
 		for _, peer := range e.peers.GetOverlayPeers() {

@@ -35,6 +35,8 @@ type machine struct {
 	// postedLeader belongs to the loop, and knownLeader to the executor.
 	postedLeader, knownLeader leaderTerm
 	reconciliation            reconciliation
+	// load is the last result of ListShardLoads.
+	load ShardLoad
 }
 
 func (m *machine) lockExecutor() *sync.Mutex { return &m.engine.lockExecutor(m.port).mutex }
@@ -42,7 +44,7 @@ func (m *machine) lockExecutor() *sync.Mutex { return &m.engine.lockExecutor(m.p
 // lockAfterEntries is lockExecutor for a call that must follow only the replica's entries. Those of a leader overtake
 // the other input, whose backlog the loop would otherwise execute at each checkpoint, without a heartbeat.
 func (m *machine) lockAfterEntries() *sync.Mutex {
-	if !m.isLeading {
+	if !m.isLeading && !m.isOnLoop() {
 		return m.lockExecutor()
 	}
 	executor := m.port.executor
@@ -50,6 +52,15 @@ func (m *machine) lockAfterEntries() *sync.Mutex {
 	executor.mutex.Lock()
 	executor.handleInput(1)
 	return &executor.mutex
+}
+
+// lockForLeadership precedes a change of the leadership. That of a shard overtakes the executor's backlog, which is as if
+// those messages arrived later. The node's other groups would otherwise lose their leaders while the loop executes it.
+func (m *machine) lockForLeadership() *sync.Mutex {
+	if m.shard == nil {
+		return m.lockExecutor()
+	}
+	return m.lockAfterEntries()
 }
 
 func (m *machine) isOnLoop() bool { return m.shard != nil && !m.isLeading }
@@ -89,12 +100,15 @@ func (m *machine) waitForApply() error {
 }
 
 func (m *machine) BecomeLeader(term uint64) {
-	defer m.lockExecutor().Unlock()
+	defer m.lockForLeadership().Unlock()
 	m.isLeading, m.knownLeader = true, leaderTerm{leader: m.engine.self, term: term}
 	if m.shard != nil {
 		m.shard.SetEnvironment(&m.port.executor.env)
 	}
 	m.replica.BecomeLeader(term)
+	if m.shard != nil {
+		m.port.executor.announceElection(m.group, term)
+	}
 	if leader := m.port.executor.findCoordinatorLeader(m.group); leader != nil && leader.GetAwaitedOwner() != 0 {
 		m.engine.host.RequestHandover(m.group, leader.GetAwaitedOwner())
 	}
@@ -102,13 +116,17 @@ func (m *machine) BecomeLeader(term uint64) {
 }
 
 func (m *machine) StepDown() {
-	defer m.lockExecutor().Unlock()
+	defer m.lockForLeadership().Unlock()
 	m.isLeading = false
 	m.replica.StepDown()
 	if m.shard != nil {
 		// The loop has the clock readings and the revocations of the leader's entries, from the output that proposed them.
 		m.shard.SetEnvironment(&m.engine.followerEnv)
 	}
+	// Frames no longer have the group's mark, and its messages may still wait in the links and in the executor's output.
+	m.engine.links.AttachMarks(0, m.group)
+	m.port.executor.env.Links.AttachMarks(0, m.group)
+	m.port.executor.publishOutput()
 	m.leadership++
 	m.proposedCount = 0
 	m.port.executor.wakeLoop()
@@ -133,7 +151,7 @@ func (m *machine) PrepareHandover() bool {
 }
 
 func (m *machine) CancelHandover() {
-	defer m.lockExecutor().Unlock()
+	defer m.lockForLeadership().Unlock()
 	m.replica.CancelHandover()
 }
 
@@ -152,7 +170,12 @@ func (m *machine) postLeader() {
 	var current leaderTerm
 	if current.leader, current.term = m.engine.host.GetLeader(m.group); current != m.postedLeader {
 		m.postedLeader = current
-		m.port.events = append(m.port.events, event{kind: eventLeader, machine: m, peer: current.leader, term: current.term})
+		queue := &m.port.events
+		if m.shard != nil {
+			// The event must not follow a later BecomeLeader, which overtakes those events.
+			queue = &m.port.commits
+		}
+		*queue = append(*queue, event{kind: eventLeader, machine: m, peer: current.leader, term: current.term})
 	}
 }
 

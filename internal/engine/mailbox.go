@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/health"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -19,6 +19,8 @@ type eventKind uint8
 const (
 	// eventFrame has the messages of a frame from peer, or none if the frame only shows that peer is alive.
 	eventFrame eventKind = iota
+	// eventRound has one extension round or its acknowledgement from peer.
+	eventRound
 	eventLoss
 	eventConnect
 	// eventEntry is a committed entry of machine.
@@ -45,8 +47,8 @@ type event struct {
 // input has two queues, each in order.
 type input struct {
 	events []event
-	// commits has the entries of the groups that the node leads, and the renewals of its clients. They overtake
-	// events, because their transactions have already waited in that queue.
+	// commits has the entries of the groups that the node leads, the renewals of its clients, each eventRound and the
+	// eventLeader of a shard. They overtake events, because their transactions have already waited in that queue.
 	commits []event
 }
 
@@ -153,6 +155,8 @@ type port struct {
 	revocationVersion uint64
 	advancedRound     uint64
 	load              executorLoad
+	// measuredBusyTime is the executor's busy time at the last ListShardLoads, and windowBusyTime that at the last measureRootBusyTime.
+	measuredBusyTime, windowBusyTime time.Duration
 	// steppedAt is the local time of the last postInput that followed a step of the executor, and stall the time since.
 	steppedAt, stall time.Duration
 }
@@ -239,6 +243,6 @@ func (e *Executor) publishOutput() (hasOutput bool) {
 	m.messages.MoveFrom(&e.env.Links.Output)
 	moveElements(&m.proposals, &e.proposals)
 	m.advancedRound = e.round
-	m.load = executorLoad{messageCount: e.messageCount, startDelay: e.env.Gate.GetStartDelay()}
+	m.load = executorLoad{callCount: e.callCount, startDelay: e.env.Gate.GetStartDelay()}
 	return hasOutput
 }

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"bytes"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/consensus"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -46,12 +48,32 @@ func (e *Engine) distributeMessages(from ident.NodeID, state link.PeerState, bod
 	for r := (wire.Reader{Data: body}); r.HasMore(); {
 		remainder := r.Data
 		address, kind, fields := link.GetMessage(&r)
-		if kind == protocol.MessageRaft {
+		switch kind {
+		case protocol.MessageRaft:
 			e.host.Step(from, fields)
-			continue
+		case protocol.MessageHopBatch:
+			e.links.ReceiveBatch(fields, e.distributeElement)
+		default:
+			e.queueMessage(&frame, address, kind, remainder[:len(remainder)-len(r.Data)])
 		}
-		for _, p := range e.resolveAddress(address) {
-			p.appendMessage(&frame, remainder[:len(remainder)-len(r.Data)])
+	}
+}
+
+// distributeElement queues a message from a hop batch for its executors. It says nothing about the link to origin.
+func (e *Engine) distributeElement(origin ident.NodeID, message []byte) {
+	element := event{kind: eventFrame, peer: origin, peerState: e.links.GetPeerState(origin)}
+	address, kind, _ := link.GetMessage(&wire.Reader{Data: message})
+	e.queueMessage(&element, address, kind, message)
+}
+
+// queueMessage passes a message of frame to the executors of address. An extension round and its acknowledgement
+// overtake their backlog, as they may in a hop batch, so that an overload lets no renewed transaction expire.
+func (e *Engine) queueMessage(frame *event, address protocol.Address, kind protocol.MessageKind, message []byte) {
+	for _, p := range e.resolveAddress(address) {
+		if kind == protocol.MessageExtend || kind == protocol.MessageExtendAck {
+			p.commits = append(p.commits, event{kind: eventRound, peer: frame.peer, data: bytes.Clone(message)})
+		} else {
+			p.appendMessage(frame, message)
 		}
 	}
 }

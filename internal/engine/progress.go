@@ -5,12 +5,12 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
-	"github.com/galloway-freight/fencetx/internal/engine/peers"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
+	"github.com/galloway-freight/fencetx/internal/network/peers"
 )
 
 func (e *Engine) initProgress(config *Config, state generation.State, plan *recovery.Plan) {
-	e.progress = progress.NewTracker(progress.Config{
+	e.progress = lossdetection.NewTracker(lossdetection.Config{
 		Self:            config.Self,
 		Incarnation:     e.incarnation,
 		Topology:        config.Topology,

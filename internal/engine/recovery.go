@@ -90,9 +90,10 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 		return recovery.Report{}, ErrRestartRequired
 	}
 	report := recovery.Report{Node: e.self, State: state, TopologyVersion: e.topology.GetVersion()}
+	evidence := e.progress.ListAllEvidence()
 	for _, group := range e.topology.Groups {
 		report.Groups = append(report.Groups,
-			recovery.GroupReport{Descriptor: *e.host.GetDescriptor(group.ID), Evidence: e.progress.GetEvidence(group.ID)})
+			recovery.GroupReport{Descriptor: *e.host.GetDescriptor(group.ID), Evidence: evidence[group.ID-1]})
 	}
 	for _, status := range e.host.GetStatus() {
 		if status.IsSetAsideDue {

@@ -77,3 +77,18 @@ func TestLateTimersAdmitNewWork(t *testing.T) {
 		t.Errorf("%d transactions started while the timers were late", count)
 	}
 }
+
+func TestRouteQueriesCountAsCalls(t *testing.T) {
+	c := startLockstepCluster(t, protocol.NewSettings())
+	e := c.engines[0]
+	executor := e.portsByKind[kindShard][0].executor
+	initialCount, _ := executor.GetMessageCounts()
+	executor.env.Links.Send(e.self, &protocol.RouteQuery{Group: e.topology.Sites[0].Shards[0]})
+	c.runSteps(int(time.Second / maxAdvanceInterval))
+	if messageCount, _ := executor.GetMessageCounts(); messageCount == initialCount {
+		t.Fatal("the shards' executor has not handled the query")
+	}
+	if rate := e.GetStatus().Health.ShardCallRate; rate != 0 {
+		t.Errorf("ShardCallRate = %g without a call, expected 0", rate)
+	}
+}

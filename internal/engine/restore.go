@@ -9,9 +9,10 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
-	"github.com/galloway-freight/fencetx/internal/engine/peers"
+	"github.com/galloway-freight/fencetx/internal/network/peers"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -87,5 +88,7 @@ func (e *Engine) initFollowerEnvironment(config *Config) {
 		Logger:      e.logger,
 		Fail:        e.reportFailure,
 		Indexes:     index.NewSet(config.Indexes, e.logger),
+
+		CounterCopies: countercopy.NewStore(config.ReplicatedPrefixes, countercopy.MaxBytes),
 	}
 }

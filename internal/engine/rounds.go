@@ -64,7 +64,7 @@ func (e *Engine) proposeEntries(limit time.Duration) time.Duration {
 	for _, entry := range r.proposals {
 		if entry.leadership == entry.machine.leadership {
 			entry.machine.proposedCount++
-			e.host.Propose(entry.machine.group, r.compressor.CompressEntry(entry.data))
+			e.progress.Propose(entry.machine.group, r.compressor.CompressEntry(entry.data))
 		}
 		replication.RecycleEntry(entry.data)
 	}

@@ -26,7 +26,7 @@ type Status struct {
 	IsSettled bool
 	// Topology is the version that the node routes by.
 	Topology *topology.Topology
-	// Steps has the last step of each group that the node leads and that differs from its placement.
+	// Steps has the last step of each group that the node leads and that differs from its placement or is being split.
 	Steps map[ident.GroupID]membership.Step
 	Now   clock.Timestamp
 	// ClockRate is the rate of this node's clock relative to the median of its peers.
@@ -46,6 +46,8 @@ type Status struct {
 	Coordinators []protocol.Usage
 	// FeedBytes is the size of the changes that the node's coordinator replicas retain.
 	FeedBytes int64
+	// CopiedShardCount and CopyBytes describe the node's copies of replicated counters.
+	CopiedShardCount, CopyBytes int
 	// PendingDecisions counts the (commit, shard) pairs that the node's coordinators still have to deliver.
 	PendingDecisions int
 	Revocations      int
@@ -63,7 +65,7 @@ func (e *Engine) GetStatus() Status {
 	e.mutex.Lock()
 	clockHealth := e.clock.GetHealth()
 	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved && e.host.HasPulledDirectory() && !e.host.HasUnstartedVoter(),
-		IsSettled: !e.host.HasUnsettledReplica(), Steps: map[ident.GroupID]membership.Step{},
+		IsSettled: !e.host.HasUnsettledReplica() && !e.isConnectingShardLeaders(), Steps: map[ident.GroupID]membership.Step{},
 		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: clockHealth.Rate, ClockSkew: clockHealth.Skew, Health: e.health.GetReport(),
 		IsClockDoubt: clockHealth.IsRateDoubt || clockHealth.IsAhead || clockHealth.Skew.Abs() > e.settings.SkewBound,
 		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount() + e.revocations.GetPartialCount(),
@@ -74,6 +76,9 @@ func (e *Engine) GetStatus() Status {
 		}
 	}
 	status.DetouredPeers = e.router.ListDetouredPeers()
+	if copies := e.followerEnv.CounterCopies; copies != nil {
+		status.CopiedShardCount, status.CopyBytes = copies.GetUsage()
+	}
 	e.addSilentPeers(&status)
 	e.addDataStatus(&status)
 	for _, p := range e.portsByKind[kindShard] {
@@ -113,6 +118,9 @@ func (e *Executor) addStatus(status *Status, byTerm map[ident.TransactionID]*pro
 		shardLeader := e.findShardLeader(group)
 		coordinatorLeader := e.findCoordinatorLeader(group)
 		isServing := shardLeader != nil && shardLeader.IsServing() || coordinatorLeader != nil && !coordinatorLeader.IsInterim()
+		if _, hasStep := status.Steps[group]; shardLeader != nil && !hasStep && shardLeader.DescribeSplit() != "" {
+			status.Steps[group] = membership.Step{WaitReason: shardLeader.DescribeSplit()}
+		}
 		isHome := e.env.Topology.GetGroup(group).Replicas[0] == e.env.Self
 		status.IsSettled = status.IsSettled && (isServing == isHome || slices.Contains(exemptGroups, group))
 	}

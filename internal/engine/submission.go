@@ -88,7 +88,7 @@ func (e *Engine) Submit(request *protocol.Request, done func(protocol.Response))
 		executor := e.rootPorts[0].executor
 		executor.mutex.Lock()
 		defer executor.mutex.Unlock()
-		s.refuseRequest(executor.newStopped())
+		s.refuseRequest(executor.newStoppedError())
 	}
 	return Ticket{engine: e, submission: s}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
-	"github.com/galloway-freight/fencetx/internal/engine/peers"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/network/peers"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -30,7 +30,8 @@ func loadTopology(store storage.Store, configured *topology.Topology) (durable, 
 		return nil, nil, err
 	}
 	if newest, err = configured.MergeChanges(changes); err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("the data directory conflicts with cluster.toml: %w; if a forced recovery has declared this "+
+			"node lost, start it with its previous cluster.toml, run `fencetx discard`, and restart it with the current file", err)
 	}
 	if newest.GetVersion() == len(changes) {
 		return newest, newest, nil
@@ -90,15 +91,16 @@ func (e *Engine) setTopology(next *topology.Topology) {
 	}
 	e.topology, e.followerEnv.Topology = next, next
 	e.revocations.SetGroupCount(len(next.Groups))
+	e.router.SetTopology(next)
 	for _, p := range e.ports {
 		e.lockExecutor(p).setTopology(next)
+		p.executor.setHasRelays(e.router.HasRelays())
 		p.executor.mutex.Unlock()
 	}
-	e.router.SetTopology(next)
 	e.progress.SetTopology(next)
 	e.health.SetTopology(next)
 	e.peers = peers.NewSelection(next, e.self)
-	e.links.SetTopology(len(next.Nodes), next.Changes, !hasRaftPeer(next, e.self))
+	e.links.SetTopology(len(next.Nodes), next.Changes, !hasRemoteRaftPeer(next, e.self))
 	e.scheduleDenylisting(denylistDelay)
 	if e.onTopology != nil {
 		e.onTopology(next)
@@ -108,6 +110,17 @@ func (e *Engine) setTopology(next *topology.Topology) {
 // hasRaftPeer is false for a node without replicas, and for one that forced recoveries have left alone in its groups.
 func hasRaftPeer(layout *topology.Topology, node ident.NodeID) bool {
 	return slices.ContainsFunc(layout.ListHostedGroups(node), func(group *topology.Group) bool { return len(group.Replicas) > 1 })
+}
+
+// hasRemoteRaftPeer reports a Raft peer at another site. A forced recovery on the last site leaves none.
+func hasRemoteRaftPeer(layout *topology.Topology, node ident.NodeID) bool {
+	isRemote := func(peer ident.NodeID) bool { return layout.GetNode(peer).Site != layout.GetNode(node).Site }
+	return slices.ContainsFunc(layout.ListHostedGroups(node), func(group *topology.Group) bool { return slices.ContainsFunc(group.Replicas, isRemote) })
+}
+
+func (e *Executor) setHasRelays(hasRelays bool) {
+	e.env.HasRelays = hasRelays
+	e.env.Routes.SetHasRelays(hasRelays)
 }
 
 func (e *Executor) setTopology(next *topology.Topology) {

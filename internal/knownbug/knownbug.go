@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail while an issue of docs/known-issues.md is open.
+// Package knownbug marks a test as expected to fail while an issue of docs/reference/known-issues.md is open.
 package knownbug
 
 // Reporter is the part of testing.TB that ExpectFailure uses.

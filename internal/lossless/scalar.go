@@ -75,7 +75,8 @@ func checkMarshaler(value reflect.Value, isUntyped bool) error {
 		}
 	case *big.Float:
 		text := marshaler.Text('g', -1)
-		if received, isValid := new(big.Float).SetString(text); isValid && received.Text('g', -1) != text && received.Cmp(marshaler) != 0 && marshaler.Prec() > received.Prec() {
+		if received, isValid := new(big.Float).SetString(text); isValid && received.Text('g', -1) != text &&
+			received.Cmp(marshaler) != 0 && marshaler.Prec() > received.Prec() {
 			return &fieldError{problem: fmt.Sprintf("has the precision %d, which its receiver rounds to %d bits", marshaler.Prec(), received.Prec())}
 		}
 	case json.Marshaler:

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -64,16 +65,16 @@ func newSampleMessages() []Message {
 		&Extend{Pair: samplePair, Term: 4, Round: 5, Release: 6, IsFull: true, Joins: []uint64{8, 7}, Leaves: []uint64{9},
 			Failures: []MemberFailures{{Sequence: 10, Failures: sampleFacts}}},
 		&RaiseQuiesce{Activity: ActivityID{Path: "\x01"}, Quiesce: 11},
-		&ExtendAck{Pair: samplePair, Term: 4, Round: 5, Release: 6, HasGap: true, Callees: []MemberCallees{{Sequence: 7, Shards: []ident.GroupID{8}}}},
-		&ReleaseQuery{Transaction: sampleID, Shard: 3},
-		&ReleaseAck{ReleaseQuery{Transaction: sampleID, Shard: 3}},
+		&ExtendAck{Pair: samplePair, Term: 4, Round: 5, Release: 6, HasGap: true, Callees: []MemberCallees{{Sequence: 7, Shards: []ident.GroupID{8}, SplitTargets: []ident.GroupID{9}}}},
+		&ReleaseQuery{Transaction: sampleID, Shard: 3, Age: 4},
+		&ReleaseAck{ReleaseQuery: ReleaseQuery{Transaction: sampleID, Shard: 3}, SplitTargets: []ident.GroupID{4}},
 		&CreditProbe{Sequence: 1 << 31, ExecutorIndex: 3, IsAnswer: true},
 		&RouteQuery{Group: 3},
 		&RouteInfo{Group: 3, Leader: 4, Term: 5, IsAccepting: true},
 		&Forward{ID: 1, Coordinator: 2},
 		&ForwardResult{ID: 1, IsRefused: true, Response: sampleResponse},
 		&Withdraw{Activity: ActivityID{Path: "\x01"}},
-		&CounterWait{Shard: 3, Key: Key{Space: SpaceGlobal, Name: "stock"}},
+		&ScarceCounter{Shard: 3, Key: Key{Space: SpaceGlobal, Name: "stock"}, ContenderRatio: 0.25, DefersIncreases: true},
 		&LastCommitQuery{Coordinator: 2, Round: 3, IsRequired: true, Origin: 4},
 		&LastCommit{Coordinator: 2, Round: 3, Timestamp: 4, Origin: 5},
 		&SkipQuery{Owner: ActivityID{Transaction: sampleID, Path: "\x01"}, Shard: 3, ShardTerm: 4, Number: 5},
@@ -83,7 +84,13 @@ func newSampleMessages() []Message {
 		&RequiredFailure{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Status: RequiredUndecided},
 		&RequiredFailureAck{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
 		&CallStatus{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, Wait: "record"},
+		&SplitPage{Target: 3, Attempt: SplitAttempt{Term: 4, Number: 5}, Index: 7, AckedCount: 6, Data: []byte("page")},
+		&SplitAck{Source: 3, Attempt: SplitAttempt{Term: 4, Number: 5}, PageCount: 6, IsLost: true, IsComplete: true,
+			Received: shardmap.Move{Source: 3, Target: 4, Range: shardmap.GetEvenRange(1, 2), Partitions: shardmap.HashRange{Lower: 5, Upper: 6}}},
+		&RevoteQuery{Pair: samplePair, Term: 4, Drain: SplitAttempt{Term: 5, Number: 6}, Sequences: []uint64{7, 8}},
+		&RevoteAck{RevoteQuery{Pair: samplePair, Term: 4, Sequences: []uint64{7}}},
 		&SilentShards{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, MayFail: true},
+		&HopBatch{Payload: []byte("payload")},
 	}
 	for _, request := range newSampleRequests() {
 		messages = append(messages, &Forward{ID: 1, Coordinator: 2, Request: request})

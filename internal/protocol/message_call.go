@@ -59,8 +59,12 @@ const (
 	CallContextTimeout
 	// CallRequiredFailed marks a transaction that cannot commit, because a required operation has failed.
 	CallRequiredFailed
+	// CallProbe marks the call of a probe (rule N15), whose Arguments end with FallbackMarker and the Demand of its followers.
+	CallProbe
 	// callHasDelay exists only in the encoding.
 	callHasDelay
+	// callHasPrincipal exists only in the encoding.
+	callHasPrincipal
 )
 
 // Call starts a child activity at a shard's leader.
@@ -78,6 +82,9 @@ type Call struct {
 	Facts     []nesting.Fact
 	// Trace is the caller's span. It may be nil, and is encoded only with CallSampled.
 	Trace *TraceParent
+	// Principal is the Request.Principal of the transaction, or empty. It is decoded into PrincipalBytes.
+	Principal      string
+	PrincipalBytes []byte
 	// Procedure is encoded, and decoded into ProcedureBytes, which needs no allocation.
 	Procedure      string
 	ProcedureBytes []byte
@@ -117,11 +124,18 @@ func (m *Call) IsValid(known KnownIDs) bool {
 func (m *Call) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	PutGroup(w, m.Shard)
+	flags := m.Flags
+	if m.Principal != "" {
+		flags |= callHasPrincipal
+	}
 	if m.Delay <= 0 {
-		w.PutUint32(uint32(m.Flags))
+		w.PutUint32(uint32(flags))
 	} else {
-		w.PutUint32(uint32(m.Flags | callHasDelay))
+		w.PutUint32(uint32(flags | callHasDelay))
 		w.PutUint32(uint32(m.Delay.Milliseconds()))
+	}
+	if m.Principal != "" {
+		w.PutString(m.Principal)
 	}
 	PutTimestamp(w, m.Age)
 	PutTimestamp(w, m.Quiesce)
@@ -141,6 +155,10 @@ func (m *Call) Decode(r *wire.Reader) {
 	m.Activity, m.Shard, m.Flags, m.Delay = getActivityID(r), GetGroup(r), CallFlags(r.GetUint32()), 0
 	if m.Flags&callHasDelay != 0 {
 		m.Flags, m.Delay = m.Flags&^callHasDelay, time.Duration(r.GetUint32())*time.Millisecond
+	}
+	m.Principal, m.PrincipalBytes = "", nil
+	if m.Flags&callHasPrincipal != 0 {
+		m.Flags, m.PrincipalBytes = m.Flags&^callHasPrincipal, r.GetBytes()
 	}
 	m.Age, m.Quiesce = GetTimestamp(r), GetTimestamp(r)
 	m.Release = m.Quiesce + clock.Timestamp(r.GetInt())

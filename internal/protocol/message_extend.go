@@ -68,8 +68,10 @@ var _ = registerMessage[Extend]()
 // GetKind implements Message.
 func (*Extend) GetKind() MessageKind { return MessageExtend }
 
-// GetRouting implements Message.
-func (m *Extend) GetRouting() Routing { return Routing{Address: newOptionalGroupAddress(m.Shard)} }
+// GetRouting implements Message. A full round repairs a loss, so it takes the link that repeats lost frames.
+func (m *Extend) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Batching: preferBatchingIf(!m.IsFull)}
+}
 
 // IsValid implements Message.
 func (m *Extend) IsValid(known KnownIDs) bool { return m.isKnown(known) }
@@ -102,6 +104,8 @@ func (m *Extend) Decode(r *wire.Reader) {
 type MemberCallees struct {
 	Sequence uint64
 	Shards   []ident.GroupID
+	// SplitTargets has the shards to which locks of the member have moved from the acknowledging one (rule S4).
+	SplitTargets []ident.GroupID
 }
 
 // ExtendAck states that a round is in the shard's log, or with HasGap that the shard needs a full round.
@@ -112,6 +116,8 @@ type ExtendAck struct {
 	Release clock.Timestamp
 	HasGap  bool
 	Callees []MemberCallees
+	// IsFull is that of the round. It is not encoded.
+	IsFull bool
 }
 
 // MessageExtendAck is the kind of ExtendAck.
@@ -124,7 +130,7 @@ func (*ExtendAck) GetKind() MessageKind { return MessageExtendAck }
 
 // GetRouting implements Message.
 func (m *ExtendAck) GetRouting() Routing {
-	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator), Batching: preferBatchingIf(!m.IsFull && !m.HasGap)}
 }
 
 // IsValid implements Message.
@@ -140,6 +146,7 @@ func (m *ExtendAck) Encode(w *wire.Writer) {
 	wire.PutList(w, m.Callees, func(w *wire.Writer, member MemberCallees) {
 		w.PutUint(member.Sequence)
 		wire.PutList(w, member.Shards, PutGroup)
+		wire.PutList(w, member.SplitTargets, PutGroup)
 	})
 }
 
@@ -147,6 +154,6 @@ func (m *ExtendAck) Encode(w *wire.Writer) {
 func (m *ExtendAck) Decode(r *wire.Reader) {
 	*m = ExtendAck{Pair: getPair(r), Term: r.GetUint32(), Round: r.GetUint(), Release: GetTimestamp(r), HasGap: r.GetBool()}
 	m.Callees = wire.GetList(r, func(r *wire.Reader) MemberCallees {
-		return MemberCallees{Sequence: r.GetUint(), Shards: wire.GetList(r, GetGroup)}
+		return MemberCallees{Sequence: r.GetUint(), Shards: wire.GetList(r, GetGroup), SplitTargets: wire.GetList(r, GetGroup)}
 	})
 }

@@ -25,9 +25,9 @@ var _ = registerMessage[LastCommitQuery]()
 // GetKind implements Message.
 func (*LastCommitQuery) GetKind() MessageKind { return MessageLastCommitQuery }
 
-// GetRouting implements Message.
+// GetRouting implements Message. A required query may repair a loss, so it takes the link that repeats lost frames.
 func (m *LastCommitQuery) GetRouting() Routing {
-	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator), Batching: preferBatchingIf(!m.IsRequired)}
 }
 
 // IsValid implements Message.
@@ -55,6 +55,8 @@ type LastCommit struct {
 	Timestamp   clock.Timestamp
 	// Origin, unless 0, is the node to which the receiver forwards the answer.
 	Origin ident.NodeID
+	// Batching is that of the query. It is not encoded.
+	Batching Batching
 }
 
 // MessageLastCommit is the kind of LastCommit.
@@ -70,7 +72,7 @@ func (m *LastCommit) GetRouting() Routing {
 	if m.Origin != 0 {
 		return Routing{Address: newGroupAddress(m.Coordinator)}
 	}
-	return Routing{Address: Address{Receivers: ReceiverRoots}}
+	return Routing{Address: Address{Receivers: ReceiverRoots}, Batching: m.Batching}
 }
 
 // IsValid implements Message.

@@ -64,6 +64,8 @@ type Outcomes struct {
 	Losses []Loss
 	// IsFromLeader is false in the answer of a follower, whose log may lack decisions of earlier terms.
 	IsFromLeader bool
+	// Batching is not encoded.
+	Batching Batching
 }
 
 // The flags of an encoded Outcomes.
@@ -96,7 +98,9 @@ var _ = registerMessage[Outcomes]()
 func (*Outcomes) GetKind() MessageKind { return MessageOutcomes }
 
 // GetRouting implements Message.
-func (m *Outcomes) GetRouting() Routing { return Routing{Address: newOptionalGroupAddress(m.Shard)} }
+func (m *Outcomes) GetRouting() Routing {
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Batching: m.Batching}
+}
 
 // IsValid implements Message.
 func (m *Outcomes) IsValid(known KnownIDs) bool { return m.isKnown(known) }
@@ -192,7 +196,7 @@ func (*OutcomeAck) GetKind() MessageKind { return MessageOutcomeAck }
 
 // GetRouting implements Message.
 func (m *OutcomeAck) GetRouting() Routing {
-	return Routing{Address: newOptionalGroupAddress(m.Coordinator)}
+	return Routing{Address: newOptionalGroupAddress(m.Coordinator), Batching: BatchingPreferred}
 }
 
 // IsValid implements Message.
@@ -223,6 +227,8 @@ const (
 	// UrgencyFloor asks to abort it even if it is idle, because it has read a floor that must rise. Earlier releases
 	// take it for UrgencyBlocking.
 	UrgencyFloor
+	// UrgencyMoved is UrgencyIdle for a transaction whose locks a split has moved to the shard.
+	UrgencyMoved
 )
 
 // Question asks whether a transaction has ended.

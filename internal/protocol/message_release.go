@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -9,6 +12,8 @@ import (
 type ReleaseQuery struct {
 	Transaction ident.TransactionID
 	Shard       ident.GroupID
+	// Age precedes each lock of the transaction.
+	Age clock.Timestamp
 }
 
 // MessageReleaseQuery is the kind of ReleaseQuery.
@@ -36,15 +41,20 @@ func (m *ReleaseQuery) getPair() Pair {
 func (m *ReleaseQuery) Encode(w *wire.Writer) {
 	PutTransactionID(w, m.Transaction)
 	PutGroup(w, m.Shard)
+	PutTimestamp(w, m.Age)
 }
 
 // Decode implements Message.
 func (m *ReleaseQuery) Decode(r *wire.Reader) {
-	*m = ReleaseQuery{Transaction: GetTransactionID(r), Shard: GetGroup(r)}
+	*m = ReleaseQuery{Transaction: GetTransactionID(r), Shard: GetGroup(r), Age: GetTimestamp(r)}
 }
 
 // ReleaseAck answers a ReleaseQuery: the shard's log has no lock of the transaction.
-type ReleaseAck struct{ ReleaseQuery }
+type ReleaseAck struct {
+	ReleaseQuery
+	// SplitTargets has the shards to which such locks may have moved (rule S4).
+	SplitTargets []ident.GroupID
+}
 
 // MessageReleaseAck is the kind of ReleaseAck.
 const MessageReleaseAck MessageKind = 14
@@ -60,4 +70,18 @@ func (m *ReleaseAck) GetRouting() Routing {
 }
 
 // IsValid implements Message.
-func (m *ReleaseAck) IsValid(known KnownIDs) bool { return m.getPair().isKnown(known) }
+func (m *ReleaseAck) IsValid(known KnownIDs) bool {
+	return m.getPair().isKnown(known) && !slices.ContainsFunc(m.SplitTargets, func(id ident.GroupID) bool { return !known.HasShard(id) })
+}
+
+// Encode implements Message.
+func (m *ReleaseAck) Encode(w *wire.Writer) {
+	m.ReleaseQuery.Encode(w)
+	wire.PutList(w, m.SplitTargets, PutGroup)
+}
+
+// Decode implements Message.
+func (m *ReleaseAck) Decode(r *wire.Reader) {
+	m.ReleaseQuery.Decode(r)
+	m.SplitTargets = wire.GetList(r, GetGroup)
+}

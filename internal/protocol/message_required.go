@@ -33,7 +33,7 @@ func (*RequiredFailure) GetKind() MessageKind { return MessageRequiredFailure }
 
 // GetRouting implements Message.
 func (m *RequiredFailure) GetRouting() Routing {
-	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction)}
+	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction), Hints: HintNested}
 }
 
 // IsValid implements Message.
@@ -70,7 +70,7 @@ func (*RequiredFailureAck) GetKind() MessageKind { return MessageRequiredFailure
 
 // GetRouting implements Message.
 func (m *RequiredFailureAck) GetRouting() Routing {
-	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction)}
+	return Routing{Address: newOptionalGroupAddress(m.Shard), Stream: getTransactionStream(m.Activity.Transaction), Hints: HintNested}
 }
 
 // IsValid implements Message.

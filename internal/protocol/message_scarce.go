@@ -1,17 +1,11 @@
 package protocol
 
 import (
-	"time"
+	"math"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
-
-// maxEpochPeriod covers two wide-area transactions in sequence: an increase, and the decrease that takes its amount.
-const maxEpochPeriod = 350 * time.Millisecond
-
-// GetEpochPeriod returns the interval at which a scarce counter admits increases. A call outlasts four.
-func (s *Settings) GetEpochPeriod() time.Duration { return min(maxEpochPeriod, s.Deadline/7) }
 
 // Withdraw tells a running call that its transaction cannot commit, so that its required operations stop waiting.
 // It is sent only to the process that received the call, and has no answer. Its loss costs only time.
@@ -43,39 +37,40 @@ func (m *Withdraw) Encode(w *wire.Writer) { putActivityID(w, m.Activity) }
 // Decode implements Message.
 func (m *Withdraw) Decode(r *wire.Reader) { m.Activity = getActivityID(r) }
 
-// CounterWait tells a coordinator's leader that Transaction waits for the counter Key of Shard.
-type CounterWait struct {
-	Transaction ident.TransactionID
-	Shard       ident.GroupID
-	Key         Key
-	IsScarce    bool
+// ScarceCounter tells all executors of a node that has called Shard that its counter Key is scarce.
+type ScarceCounter struct {
+	Shard ident.GroupID
+	Key   Key
+	// ContenderRatio, from 0 to 1, is the share of the required decreases that suffices to take the counter's supply.
+	ContenderRatio float32
+	// DefersIncreases reports that the counter admits increases only during intakes.
+	DefersIncreases bool
 }
 
-// MessageCounterWait is the kind of CounterWait.
-const MessageCounterWait MessageKind = 21
+// MessageScarceCounter is the kind of ScarceCounter.
+const MessageScarceCounter MessageKind = 21
 
-var _ = registerMessage[CounterWait]()
+var _ = registerMessage[ScarceCounter]()
 
 // GetKind implements Message.
-func (*CounterWait) GetKind() MessageKind { return MessageCounterWait }
+func (*ScarceCounter) GetKind() MessageKind { return MessageScarceCounter }
 
 // GetRouting implements Message.
-func (m *CounterWait) GetRouting() Routing {
-	return Routing{Address: newOptionalGroupAddress(m.Transaction.Coordinator)}
-}
+func (*ScarceCounter) GetRouting() Routing { return Routing{Address: Address{Receivers: AllReceivers}} }
 
 // IsValid implements Message.
-func (*CounterWait) IsValid(KnownIDs) bool { return true }
+func (m *ScarceCounter) IsValid(KnownIDs) bool { return m.ContenderRatio >= 0 && m.ContenderRatio <= 1 }
 
 // Encode implements Message.
-func (m *CounterWait) Encode(w *wire.Writer) {
-	PutTransactionID(w, m.Transaction)
+func (m *ScarceCounter) Encode(w *wire.Writer) {
 	PutGroup(w, m.Shard)
 	PutKey(w, m.Key)
-	w.PutBool(m.IsScarce)
+	w.PutUint32(math.Float32bits(m.ContenderRatio))
+	w.PutBool(m.DefersIncreases)
 }
 
 // Decode implements Message.
-func (m *CounterWait) Decode(r *wire.Reader) {
-	*m = CounterWait{Transaction: GetTransactionID(r), Shard: GetGroup(r), Key: GetKey(r), IsScarce: r.GetBool()}
+func (m *ScarceCounter) Decode(r *wire.Reader) {
+	*m = ScarceCounter{Shard: GetGroup(r), Key: GetKey(r), ContenderRatio: math.Float32frombits(r.GetUint32()),
+		DefersIncreases: r.GetBool()}
 }

@@ -89,23 +89,39 @@ func GetIndexPosition(name string) uint16 {
 	return uint16(HashForIndex(0, unsafe.Slice(unsafe.StringData(name), len(name))))
 }
 
+// Order is that of the records of one term of an index.
+type Order uint8
+
+// The orders. fencetx.Order describes them.
+const (
+	OrderAny Order = iota
+	OrderAscending
+	OrderDescending
+)
+
 // Query selects one page of records: those in Range or, if Index is not empty, those that have Term.
 type Query struct {
 	Range       KeyRange
 	Index, Term string
 	// IsGlobal selects the global records of Index, and otherwise those of the shard's site.
 	IsGlobal bool
+	Order    Order
 	// After is the Page.Last of the previous page. It has no name for the first.
 	After Key
 	// MaxBytes bounds the names and values, apart from those of the last record.
 	Limit, MaxBytes int
 	NoWait          bool
+	// Epoch is that of the ownership which the caller expects of the shard.
+	Epoch uint64
 }
 
 // CompareKeys is the order of the results of q.
 func (q *Query) CompareKeys(left, right Key) int {
-	if q.Index == "" {
+	if q.Index == "" || q.Order == OrderAscending {
 		return CompareKeys(left, right)
+	}
+	if q.Order == OrderDescending {
+		return CompareKeys(right, left)
 	}
 	return cmp.Or(cmp.Compare(GetIndexPosition(left.Name), GetIndexPosition(right.Name)), CompareKeys(left, right))
 }

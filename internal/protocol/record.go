@@ -13,7 +13,7 @@ const (
 	SpaceGlobal
 	// SpaceSystem has the library's own records, which are placed like global ones.
 	SpaceSystem
-	// SpaceMetadata has records about the cluster itself. They are placed like global ones, and no backup has them.
+	// SpaceMetadata has records about the cluster itself. They stay at the shard that they were written to, and no backup has them.
 	SpaceMetadata
 	// SpaceTimer has the durable timers, which are placed like global records. NewTimerKey returns their keys.
 	SpaceTimer

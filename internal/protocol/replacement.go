@@ -14,6 +14,7 @@ const MaxReplacementBytes = 64 << 10
 // Replacement is the part of a decision that sets the value of a record which the root has inserted (rule N5).
 // The shard's vote for the insert covers every value, so a replacement needs no round trip.
 type Replacement struct {
+	// Shard is the one that the root has called. A shard that was split from it may have the record.
 	Shard ident.GroupID
 	Key   Key
 	// Value is immutable.

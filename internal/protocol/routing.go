@@ -10,8 +10,9 @@ type Routing struct {
 	Address Address
 	Stream  StreamID
 	// Expiry is the time from which the receiver has no use for the message, or 0.
-	Expiry clock.Timestamp
-	Hints  PacingHints
+	Expiry   clock.Timestamp
+	Hints    PacingHints
+	Batching Batching
 }
 
 // Receivers is a set of the executors of a node, by what they host.

@@ -111,6 +111,9 @@ type Settings struct {
 	// StepBudget is the number of locks that a shard leader restores, commits or releases in one step of its executor.
 	// The steps of an extension round and of a coordinator's step-down are in proportion.
 	StepBudget int
+	// MinProbedDecreases is the number of concurrent failures, or of decreases in about two epochs, from which the
+	// decreases of an exhausted counter share probes (rule N15).
+	MinProbedDecreases int
 	// MaxRunningTransactions bounds the one-shot transactions that one executor hosts.
 	MaxRunningTransactions int
 	// MaxOpenTransactions bounds the interactive transactions of one coordinator.
@@ -150,6 +153,7 @@ func NewSettings() Settings {
 		BulkMessageBytes:       8 << 10,
 		MaxDirectMachines:      40,
 		StepBudget:             8192,
+		MinProbedDecreases:     64,
 		MaxRunningTransactions: 100_000,
 		MaxOpenTransactions:    150_000,
 	}

@@ -39,14 +39,21 @@ type Counters struct {
 	Frames, DroppedFrames                  uint64
 	// SocketFrames counts the frames and bundles passed to a connection, and RelayedFrames the forwarded frames of other nodes.
 	SocketFrames, RelayedFrames uint64
-	// Sent is all traffic; Extension is the part that belongs to extension rounds.
+	// Elements counts the node's own messages that left in hop batches.
+	Elements uint64
+	// Sent is all traffic; Extension is the part that belongs to extension rounds. A hop batch is one message at each hop, and
+	// the bytes of an element count at its origin.
 	Sent, Extension Traffic
 	// OffloadedRequests counts the new transactions that were sent to a neighbour because a node was slow or busy.
 	OffloadedRequests uint64
 	// LockWaits counts the operations that waited for a lock.
 	LockWaits uint64
+	// Probes counts the probes of scarce counters (rule N15).
+	Probes uint64
 	// RepeatedSnapshots counts the runs of snapshot transactions after the first of their request (rule N1).
 	RepeatedSnapshots uint64
+	// CopyHits counts the calls that the node's copies of replicated counters answered, and CopyMisses those that they could not (rule N16).
+	CopyHits, CopyMisses uint64
 	// FeedEvents counts the events that the node has returned to consumers of the change feed.
 	FeedEvents uint64
 	// AbortsByCode divides Aborts by the code of their cause.

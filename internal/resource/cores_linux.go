@@ -15,3 +15,12 @@ func countCores() int {
 	}
 	return mask.Count()
 }
+
+// readAffinity returns whether the process may run on a core.
+func readAffinity() func(core int) bool {
+	var mask unix.CPUSet
+	if err := unix.SchedGetaffinity(os.Getpid(), &mask); err != nil {
+		return func(int) bool { return true }
+	}
+	return mask.IsSet
+}

@@ -5,3 +5,5 @@ package resource
 import "runtime"
 
 func countCores() int { return runtime.NumCPU() }
+
+func readAffinity() func(core int) bool { return func(int) bool { return true } }

@@ -14,7 +14,9 @@ func FollowLimits(ctx context.Context) {
 	root := os.DirFS("/")
 	appliedLimits := describeProcessorLimits(root)
 	resetProcessors()
+	setDedicatedProcess(true)
 	go func() {
+		defer setDedicatedProcess(false)
 		ticker := time.NewTicker(followInterval)
 		defer ticker.Stop()
 		for {

@@ -39,6 +39,9 @@ func TestChangedLimitsAreFollowed(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+	if limit := GetProcessorLimit(); limit != 1 || !IsDedicatedProcess() {
+		t.Errorf("GetProcessorLimit = %d and IsDedicatedProcess = %t, expected 1 and true", limit, IsDedicatedProcess())
+	}
 	AddProcessors(-3)
 	if count := runtime.GOMAXPROCS(0); count != 1 {
 		t.Errorf("GOMAXPROCS = %d without added processors, expected 1", count)

@@ -6,25 +6,76 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
+	"time"
 )
 
-// processors has the two terms of GOMAXPROCS. The runtime stops following the affinity mask and the CPU quota once a
+// processors has the terms of GOMAXPROCS. The runtime stops following the affinity mask and the CPU quota once a
 // program has set GOMAXPROCS, so FollowLimits updates baseCount.
-var processors struct {
+var processors processorState
+
+type processorState struct {
 	mutex sync.Mutex
-	// baseCount is valid while addedCount is not 0.
+	// baseCount is valid while addedCount is not 0 or isReduced.
 	baseCount, addedCount int
+	// isReduced replaces baseCount with 1.
+	isReduced bool
+	// isDedicated is true from FollowLimits until its context ends.
+	isDedicated bool
+}
+
+func (p *processorState) updateBaseCount() {
+	if p.addedCount == 0 && !p.isReduced {
+		p.baseCount = runtime.GOMAXPROCS(0)
+	}
+}
+
+func (p *processorState) applyCounts() {
+	count := p.baseCount
+	if p.isReduced {
+		count = 1
+	}
+	runtime.GOMAXPROCS(max(count+p.addedCount, 1))
 }
 
 // AddProcessors changes GOMAXPROCS by change. The caller later subtracts what it has added.
 func AddProcessors(change int) {
 	processors.mutex.Lock()
 	defer processors.mutex.Unlock()
-	if processors.addedCount == 0 {
-		processors.baseCount = runtime.GOMAXPROCS(0)
-	}
+	processors.updateBaseCount()
 	processors.addedCount += change
-	runtime.GOMAXPROCS(max(processors.baseCount+processors.addedCount, 1))
+	processors.applyCounts()
+}
+
+// IsDedicatedProcess reports that FollowLimits runs, so the process has one node and no other work.
+func IsDedicatedProcess() bool {
+	processors.mutex.Lock()
+	defer processors.mutex.Unlock()
+	return processors.isDedicated
+}
+
+func setDedicatedProcess(isDedicated bool) {
+	processors.mutex.Lock()
+	defer processors.mutex.Unlock()
+	processors.isDedicated = isDedicated
+}
+
+// SetProcessorsReduced with true leaves one processor, and those of AddProcessors. With false it restores the others.
+// Each change stops all goroutines briefly.
+func SetProcessorsReduced(isReduced bool) {
+	processors.mutex.Lock()
+	defer processors.mutex.Unlock()
+	processors.updateBaseCount()
+	processors.isReduced = isReduced
+	processors.applyCounts()
+}
+
+// GetProcessorLimit returns GOMAXPROCS without the effects of AddProcessors and SetProcessorsReduced.
+func GetProcessorLimit() int {
+	processors.mutex.Lock()
+	defer processors.mutex.Unlock()
+	processors.updateBaseCount()
+	return processors.baseCount
 }
 
 // resetProcessors derives GOMAXPROCS from the current affinity mask and CPU quota, unless the environment sets it.
@@ -36,7 +87,16 @@ func resetProcessors() {
 	defer processors.mutex.Unlock()
 	runtime.SetDefaultGOMAXPROCS()
 	processors.baseCount = reserveKernelCore(runtime.GOMAXPROCS(0), countCores())
-	runtime.GOMAXPROCS(max(processors.baseCount+processors.addedCount, 1))
+	processors.applyCounts()
+}
+
+// GetProcessTime returns the processor time that the process has used, or 0 if the kernel does not report it.
+func GetProcessTime() time.Duration {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // reserveKernelCore lowers a processorCount that would use all of three or more cores. The kernel needs most of a

@@ -1,6 +1,7 @@
 package resource
 
 import (
+	"runtime"
 	"testing"
 	"testing/fstest"
 )
@@ -23,6 +24,26 @@ func TestChangedQuotaIsDetected(t *testing.T) {
 		root[path].Data = []byte("200000\n")
 		if describeProcessorLimits(root) == previous {
 			t.Errorf("the description is still %q after a change of %s", previous, path)
+		}
+	}
+}
+
+func TestReductionKeepsAddedProcessorsAndTheLimit(t *testing.T) {
+	const limit = 5
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(limit))
+	for index, step := range []struct {
+		apply    func()
+		expected int
+	}{
+		{func() { SetProcessorsReduced(true) }, 1},
+		{func() { AddProcessors(3) }, 4},
+		{func() { SetProcessorsReduced(false) }, limit + 3},
+		{func() { SetProcessorsReduced(true) }, 4},
+		{func() { AddProcessors(-3) }, 1},
+		{func() { SetProcessorsReduced(false) }, limit},
+	} {
+		if step.apply(); runtime.GOMAXPROCS(0) != step.expected || GetProcessorLimit() != limit {
+			t.Errorf("step %d: GOMAXPROCS = %d and the limit is %d, expected %d and %d", index, runtime.GOMAXPROCS(0), GetProcessorLimit(), step.expected, limit)
 		}
 	}
 }

@@ -14,16 +14,22 @@ var initialStealTime = readStealTime(os.DirFS("/"))
 // started. It is 0 where the kernel does not report that.
 func GetStealTime() time.Duration { return max(readStealTime(os.DirFS("/"))-initialStealTime, 0) }
 
-// readStealTime follows proc_stat(5): the first line is "cpu" and the sums of all cores, in ticks of USER_HZ.
 func readStealTime(root fs.FS) time.Duration {
-	const stealFieldIndex, tick = 8, 10 * time.Millisecond
-	// An unreadable file or field counts as 0.
+	const stealFieldIndex = 8
+	// An unreadable file counts as empty.
 	content, _ := fs.ReadFile(root, "proc/stat")
+	return parseProcessorTime(content, stealFieldIndex)
+}
+
+// parseProcessorTime follows proc_stat(5): the first line is "cpu" and the sums of all cores, in ticks of USER_HZ.
+func parseProcessorTime(content []byte, fieldIndex int) time.Duration {
+	const tick = 10 * time.Millisecond
 	firstLine, _, _ := strings.Cut(string(content), "\n")
 	fields := strings.Fields(firstLine)
-	if len(fields) <= stealFieldIndex {
+	if len(fields) <= fieldIndex {
 		return 0
 	}
-	tickCount, _ := strconv.ParseInt(fields[stealFieldIndex], 10, 64)
+	// An unreadable field counts as 0.
+	tickCount, _ := strconv.ParseInt(fields[fieldIndex], 10, 64)
 	return time.Duration(tickCount) * tick
 }

@@ -268,12 +268,15 @@ type DescribeClusterResponse struct {
 	// The node that answered.
 	NodeName string  `protobuf:"bytes,2,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	Sites    []*Site `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
-	// Grows when a node or a site is added or removed.
+	// Grows when a node or a site is added or removed, and when a shard splits.
 	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent if the node's release does not report it.
-	Instance      *Instance `protobuf:"bytes,5,opt,name=instance,proto3" json:"instance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Instance *Instance `protobuf:"bytes,5,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The added sites and groups and the moves of records, in order and in an internal encoding. The Go client derives its
+	// shard map from them. Other clients need no map, because the node locates their keys.
+	ShardMapChanges []byte `protobuf:"bytes,6,opt,name=shard_map_changes,json=shardMapChanges,proto3" json:"shard_map_changes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeClusterResponse) Reset() {
@@ -341,6 +344,13 @@ func (x *DescribeClusterResponse) GetInstance() *Instance {
 	return nil
 }
 
+func (x *DescribeClusterResponse) GetShardMapChanges() []byte {
+	if x != nil {
+		return x.ShardMapChanges
+	}
+	return nil
+}
+
 // Instance tells apart the clusters with one cluster_id, such as a cluster and the one that replaced it for a restore.
 type Instance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -398,11 +408,12 @@ func (x *Instance) GetCreatedAtMs() int64 {
 
 // Site is a region that owns records.
 type Site struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Nodes            []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	ShardCount       uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	CoordinatorCount uint32                 `protobuf:"varint,4,opt,name=coordinator_count,json=coordinatorCount,proto3" json:"coordinator_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Nodes []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The shards and the coordinators with which the site was created.
+	ShardCount       uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	CoordinatorCount uint32 `protobuf:"varint,4,opt,name=coordinator_count,json=coordinatorCount,proto3" json:"coordinator_count,omitempty"`
 	// The sites that hold this site's replicas, nearest first. The first is the site itself.
 	ReplicaSites []string `protobuf:"bytes,5,rep,name=replica_sites,json=replicaSites,proto3" json:"replica_sites,omitempty"`
 	// The site joined after the cluster's creation, and so has no global records.
@@ -485,11 +496,13 @@ func (x *Site) GetIsAdded() bool {
 
 // Node is one server process.
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Url   string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// The node is the preferred leader of a coordinator. Any other node forwards each transaction to such a node.
+	LeadsCoordinator bool `protobuf:"varint,3,opt,name=leads_coordinator,json=leadsCoordinator,proto3" json:"leads_coordinator,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -534,6 +547,13 @@ func (x *Node) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *Node) GetLeadsCoordinator() bool {
+	if x != nil {
+		return x.LeadsCoordinator
+	}
+	return false
 }
 
 type RunRequest struct {
@@ -3566,14 +3586,15 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fH\x00R\x04data\x12\x1a\n" +
 	"\acounter\x18\x02 \x01(\x03H\x00R\acounterB\x06\n" +
 	"\x04kind\"\x18\n" +
-	"\x16DescribeClusterRequest\"\xc9\x01\n" +
+	"\x16DescribeClusterRequest\"\xf5\x01\n" +
 	"\x17DescribeClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12&\n" +
 	"\x05sites\x18\x03 \x03(\v2\x10.fencetx.v1.SiteR\x05sites\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x120\n" +
-	"\binstance\x18\x05 \x01(\v2\x14.fencetx.v1.InstanceR\binstance\"D\n" +
+	"\binstance\x18\x05 \x01(\v2\x14.fencetx.v1.InstanceR\binstance\x12*\n" +
+	"\x11shard_map_changes\x18\x06 \x01(\fR\x0fshardMapChanges\"D\n" +
 	"\bInstance\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"\xd0\x01\n" +
@@ -3584,10 +3605,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"shardCount\x12+\n" +
 	"\x11coordinator_count\x18\x04 \x01(\rR\x10coordinatorCount\x12#\n" +
 	"\rreplica_sites\x18\x05 \x03(\tR\freplicaSites\x12\x19\n" +
-	"\bis_added\x18\x06 \x01(\bR\aisAdded\",\n" +
+	"\bis_added\x18\x06 \x01(\bR\aisAdded\"Y\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"\xd4\x01\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12+\n" +
+	"\x11leads_coordinator\x18\x03 \x01(\bR\x10leadsCoordinator\"\xd4\x01\n" +
 	"\n" +
 	"RunRequest\x12\x1c\n" +
 	"\tprocedure\x18\x01 \x01(\tR\tprocedure\x12\x1c\n" +

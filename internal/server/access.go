@@ -11,7 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
@@ -27,10 +27,6 @@ const (
 	// applicationPattern is the route of the handler that Serve receives.
 	applicationPattern = "/"
 )
-
-// sharedPathPrefixes are the paths of the application's handler that the operator right reaches too. The first two
-// authorize each request themselves, and the last only describes the application.
-var sharedPathPrefixes = []string{exchange.Path, "/" + rpc.TransactionServiceName + "/", "/application/dashboard.json"}
 
 // configureAuthentication prepares TLS and tokens on the client port, and the client for other nodes' ports.
 func (s *Server) configureAuthentication() error {
@@ -53,13 +49,24 @@ func (s *Server) configureAuthentication() error {
 		}
 		return nil, nil
 	}
-	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath)
+	authenticator, err := auth.NewAuthenticator(s.config.ClientsPath, s.reportRefusal)
 	if err != nil {
 		return err
 	}
 	s.authenticator = authenticator
 	s.startTask(func(ctx context.Context) { authenticator.WatchFile(ctx, s.logger) })
 	return nil
+}
+
+// openAccessFiles opens the cluster's tokens and the audit log, which are in the data directory.
+func (s *Server) openAccessFiles() {
+	if s.authenticator == nil {
+		return
+	}
+	s.openTokens()
+	s.auditFiles = &audit.Files{Directory: s.config.DataDirectory, MaxFileBytes: audit.DefaultFileBytes}
+	s.auditLog = audit.NewLog(s.config.Name, s.auditFiles, s.logger)
+	s.startTask(func(ctx context.Context) { s.auditLog.Run(ctx, s.copyAuditEntries) })
 }
 
 // watchCertificates applies renewed certificates to new connections, and ends those that a removed CA had admitted.
@@ -79,8 +86,7 @@ func (s *Server) newAdminClient(id ident.NodeID) *admin.Client {
 	return admin.NewClientWith(s.peerClient, s.GetClientURL(id))
 }
 
-// authorizeRequests serves the routes of mux to the callers that may use them. Every route other than the
-// health checks, metrics, reflection and applicationPattern needs the operator right, so a new endpoint is protected by default.
+// authorizeRequests serves the routes of mux to the callers that may use them.
 func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler) http.Handler {
 	crossOrigin := http.NewCrossOriginProtection()
 	limited := limit.Handler{Next: mux, Budget: s.budget, MaxBodyBytes: exchange.MaxMessageBytes, WriteTimeout: s.config.Tuning.ClientIOTimeout.Duration}
@@ -102,22 +108,18 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 			return
 		}
 		caller, err := s.authenticateRequest(request)
-		switch {
-		case err != nil:
+		isAudited := false
+		if err == nil {
+			isAudited, err = authorizeRoute(caller, pattern, request)
+		} else if txerror.Convert(err).Code == txerror.Unauthenticated {
 			writer.Header()["Www-Authenticate"] = []string{`Basic realm="fencetx"`, `Bearer realm="fencetx"`}
 			writer.Header().Set("Connection", "close")
-		case pattern == metricsPattern:
-			err = caller.CheckRight(auth.RightMetrics)
-		case strings.HasPrefix(pattern, reflectionPathPrefix), pattern == applicationPattern && isSharedPath(request.URL.Path):
-			if !caller.HasRight(auth.RightOperator) {
-				err = caller.CheckRight(auth.RightApplication)
-			}
-		case pattern != applicationPattern:
+		}
+		if err != nil {
+			s.auditRefusal(caller, request, err)
+		} else if pattern != applicationPattern {
 			// Another origin could otherwise frame the dashboard and collect clicks on its controls.
 			writer.Header().Set("X-Frame-Options", "DENY")
-			err = caller.CheckRight(auth.RightOperator)
-		default:
-			err = caller.CheckRight(auth.RightApplication)
 		}
 		if err == nil {
 			err = s.checkInstance(writer, request)
@@ -125,6 +127,9 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 		if err != nil {
 			refuseRequest(writer, request, err)
 			return
+		}
+		if isAudited {
+			limited.Next = s.auditRequests(limited.Next)
 		}
 		if caller != auth.Anonymous {
 			limited.Next = revocableHandler{next: limited.Next, caller: caller}
@@ -162,15 +167,6 @@ func (s *Server) authenticatePeer(certificate *x509.Certificate) (*auth.Caller, 
 		return nil, txerror.New(txerror.Unauthenticated, "the certificate belongs to node %s, which is removed", node.Name)
 	}
 	return s.peerCallers.GetOrCreateCaller(identity.NodeID), nil
-}
-
-func isSharedPath(path string) bool {
-	for _, prefix := range sharedPathPrefixes {
-		if strings.HasPrefix(path, prefix) {
-			return true
-		}
-	}
-	return false
 }
 
 // isForeignPageRequest extends http.CrossOriginProtection to GET, which can start a profile. A page of

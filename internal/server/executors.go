@@ -4,13 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/scheduler"
 )
 
@@ -24,7 +24,9 @@ const (
 	// utilizationInterval is the period over which the executors' utilization is measured.
 	utilizationInterval  = 50 * time.Millisecond
 	saturatedUtilization = 0.9
-	// An executor below parallelUtilization/idleDivisor stays on the loop, because a wake-up would cost more than its steps.
+	// With several processors, the executors leave the loop once they use parallelUtilization or maxSerialUtilization together.
+	maxSerialUtilization = 0.2
+	// An executor below 1/idleDivisor of that stays on the loop, because a wake-up would cost more than its steps.
 	idleDivisor = 8
 )
 
@@ -35,13 +37,15 @@ type executorPool struct {
 	// parallelUtilization is config.Tuning.ParallelUtilization.
 	parallelUtilization float64
 	// isMultiprocessor ignores the processor that a garbage collection adds.
-	isMultiprocessor bool
+	isMultiprocessor atomic.Bool
 	// parallelMask has the mask of each runner that does not run on the loop.
 	parallelMask uint32
 	measuredAt   time.Duration
 	// loop has the loop's iterations without the steps of executors.
 	loop utilization
-	join *stepJoin
+	// wakeUpDelay is the total time by which the loop's waits have exceeded their timeouts.
+	wakeUpDelay atomic.Int64
+	join        *stepJoin
 }
 
 // executorRunner implements scheduler.Driver.
@@ -75,7 +79,8 @@ func (u *utilization) endInterval(interval time.Duration) int64 {
 }
 
 func newExecutorPool(executorCount int, parallelUtilization float64) (pool *executorPool, schedulers []activity.Scheduler) {
-	pool = &executorPool{parallelUtilization: parallelUtilization, isMultiprocessor: runtime.GOMAXPROCS(0) > 1, join: newStepJoin()}
+	pool = &executorPool{parallelUtilization: parallelUtilization, join: newStepJoin()}
+	pool.isMultiprocessor.Store(resource.GetProcessorLimit() > 1)
 	for index := range executorCount {
 		r := &executorRunner{scheduler: scheduler.New(), join: pool.join, mask: 1 << index}
 		pool.runners = append(pool.runners, r)
@@ -132,7 +137,7 @@ func (p *executorPool) updateMode(now time.Duration) {
 	p.loop.endInterval(interval)
 	var totalBusyTime int64
 	p.measuredAt, p.parallelMask = now, 0
-	threshold := p.parallelUtilization * float64(interval)
+	threshold := min(p.parallelUtilization, maxSerialUtilization) * float64(interval)
 	for _, r := range p.runners {
 		busyTime := r.endInterval(interval)
 		totalBusyTime += busyTime
@@ -140,7 +145,7 @@ func (p *executorPool) updateMode(now time.Duration) {
 			p.parallelMask |= r.mask
 		}
 	}
-	if float64(totalBusyTime) <= threshold || !p.isMultiprocessor {
+	if float64(totalBusyTime) <= threshold || !p.isMultiprocessor.Load() {
 		p.parallelMask = 0
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
@@ -31,6 +32,7 @@ const (
 	livenessPattern  = "GET /livez"
 	readinessPattern = "GET /readyz"
 	metricsPattern   = "GET /metrics"
+	homePattern      = "GET /{$}"
 
 	refusalWarningInterval = 10 * time.Second
 	readHeaderTimeout      = 10 * time.Second
@@ -140,12 +142,16 @@ func (s *Server) Serve(handler http.Handler) error {
 		telemetry.ProcedureCollector(s.visitStages)))
 	mux.Handle("GET "+dashboard.Path, dashboard.NewHandler())
 	if !hasHomePage(handler) {
-		mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
+		mux.Handle(homePattern, http.RedirectHandler(dashboard.Path, http.StatusFound))
 	}
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
+	mux.Handle(directgrpc.ReportTruncation(adminv1.NewBackupServiceHandler(backupService{s.backupCollector.Cluster},
+		connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewDirectoryServiceHandler(&directoryService{server: s},
 		connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
+	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAccessServiceHandler(accessService{s}, connect.WithReadMaxBytes(exchange.MaxMessageBytes),
+		strictjson.WithCodec(), connect.WithInterceptors(connect.UnaryInterceptorFunc(s.requireAuthentication)))))
 	s.mountServiceDescriptions(mux, handler)
 	handler = s.checkHost(s.propagateTraceParent(s.authorizeRequests(mux, handler)))
 	s.httpServer.Handler = handler

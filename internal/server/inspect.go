@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -35,6 +36,15 @@ func (s *Server) checkTarget(target *adminv1.Target) error {
 		return newArgumentError("target is node %.64q of cluster %.64q, and this is node %s of cluster %s", target.Node, target.ClusterId, s.config.Name, s.config.Cluster.ID)
 	}
 	return nil
+}
+
+// gatherFromPeers calls gather with the whole cluster, or with the nodes that target delegates.
+func gatherFromPeers[Response any](s *Server, target *adminv1.Target, gather func(admin.Cluster) *Response) (*connect.Response[Response], error) {
+	peers, err := s.getPeers().WithDelegation(target)
+	if err != nil {
+		return nil, newArgumentError("%w", err)
+	}
+	return connect.NewResponse(gather(peers)), nil
 }
 
 // parseTransactionID also checks target.
@@ -66,8 +76,11 @@ func (a adminService) ListTransactions(ctx context.Context, request *connect.Req
 		return nil, err
 	}
 	limit := cmp.Or(int(query.Limit), admin.DefaultListLimit)
-	if query.Target == nil {
-		return connect.NewResponse(admin.GatherTransactions(ctx, s.getPeers(), limit, query.OrphansOnly)), nil
+	if admin.IsGathered(query.Target) {
+		query.Limit = uint32(limit)
+		return gatherFromPeers(s, query.Target, func(peers admin.Cluster) *adminv1.ListTransactionsResponse {
+			return admin.GatherTransactions(ctx, peers, query)
+		})
 	}
 	// One element more than the limit shows whether the answer is truncated.
 	var transactions []*adminv1.Transaction
@@ -92,8 +105,10 @@ func (a adminService) GetTransaction(ctx context.Context, request *connect.Reque
 	if err != nil {
 		return nil, err
 	}
-	if request.Msg.Target == nil {
-		return connect.NewResponse(admin.GatherTransaction(ctx, s.getPeers(), id)), nil
+	if admin.IsGathered(request.Msg.Target) {
+		return gatherFromPeers(s, request.Msg.Target, func(peers admin.Cluster) *adminv1.GetTransactionResponse {
+			return admin.GatherTransaction(ctx, peers, id)
+		})
 	}
 	part := s.getEngine().DescribeTransaction(id, admin.MaxTreeElements)
 	response := &adminv1.GetTransactionResponse{Activities: container.ConvertSlice(part.Activities, s.convertActivity), Holders: container.ConvertSlice(part.Holders, s.convertHolder),
@@ -118,8 +133,10 @@ func (a adminService) GetLocks(ctx context.Context, request *connect.Request[adm
 	if err := s.checkTarget(request.Msg.Target); err != nil {
 		return nil, err
 	}
-	if request.Msg.Target == nil {
-		return connect.NewResponse(admin.GatherLocks(ctx, s.getPeers(), request.Msg, shards)), nil
+	if admin.IsGathered(request.Msg.Target) {
+		return gatherFromPeers(s, request.Msg.Target, func(peers admin.Cluster) *adminv1.GetLocksResponse {
+			return admin.GatherLocks(ctx, peers, request.Msg, shards)
+		})
 	}
 	response := &adminv1.GetLocksResponse{Coverage: &adminv1.Coverage{}}
 	for _, shard := range shards {
@@ -176,7 +193,8 @@ func (s *Server) locateRecords(request *adminv1.GetLocksRequest) (key protocol.K
 	if err != nil || !request.IsPrefix {
 		return key, []ident.GroupID{shard}, err
 	}
-	shards, err = keyspace.LocateShards(layout, site, affinity)
+	owners, err := keyspace.LocateShards(layout, site, affinity)
+	shards = keyspace.GetShardIDs(owners)
 	return key, shards, err
 }
 
@@ -200,10 +218,10 @@ func (a adminService) AbortTransaction(ctx context.Context, request *connect.Req
 	return connect.NewResponse(response), nil
 }
 
-func (a adminService) GetOverview(context.Context, *connect.Request[adminv1.GetOverviewRequest]) (*connect.Response[adminv1.GetOverviewResponse], error) {
-	cfg := a.server.config
+func (a adminService) GetOverview(ctx context.Context, _ *connect.Request[adminv1.GetOverviewRequest]) (*connect.Response[adminv1.GetOverviewResponse], error) {
+	cfg, isOperator := a.server.config, auth.GetCaller(ctx).HasRight(auth.RightOperator)
 	return connect.NewResponse(&adminv1.GetOverviewResponse{Overview: a.server.monitor.GetOverview(), Node: cfg.Name,
-		HasControls: cfg.EnableDashboardControls, HasFaultInjection: cfg.EnableFaults}), nil
+		IsReadOnly: !isOperator, HasControls: cfg.EnableDashboardControls && isOperator, HasFaultInjection: cfg.EnableFaults}), nil
 }
 
 // InjectSiteFault exists because the dashboard may call only the node that served it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -41,6 +42,9 @@ func (s *Server) startEngine() error {
 	run.executors.setExecutors(run.engine.GetExecutors(), s.transport.Wake)
 	run.ctx, run.cancel = context.WithCancel(context.Background())
 	run.tasks.Go(func() { run.executors.compensateSpinningTasks(run.ctx, s.logger) })
+	if resource.IsDedicatedProcess() && resource.GetProcessorLimit() > 1 {
+		run.tasks.Go(func() { run.executors.adaptProcessors(run.ctx) })
+	}
 	s.run.Store(run)
 	if run.engine.IsStandby() {
 		s.logger.Warn("the node does not serve", "reason", s.lifecycle.GetState().DescribePhase())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/metrics"
 	"syscall"
 	"time"
@@ -35,7 +34,7 @@ func (a adminService) GetLoad(context.Context, *connect.Request[adminv1.GetLoadR
 		UptimeSeconds:      time.Since(s.clock.origin).Seconds(),
 		CpuSeconds:         time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		StealSeconds:       resource.GetStealTime().Seconds(),
-		Processors:         int32(runtime.GOMAXPROCS(0)),
+		Processors:         int32(resource.GetProcessorLimit()),
 		GarbageCollections: samples[0].Value.Uint64(),
 		PeerBytes:          s.transport.GetSentByteCount(),
 		DiskBytes:          uint64(usage.Oublock) * outputBlockBytes,

@@ -53,13 +53,13 @@ func (s *Server) driveEngine(run *engineRun) error {
 		}
 		if delay := limiter.takeToken(l.previousEnd); delay > 0 {
 			delay = roundUpSleep(delay)
-			time.Sleep(delay)
+			l.executors.runTimedWait(time.Sleep, delay)
 			timeout -= delay
 		}
 		// Under load, input has arrived during the sleep and Wait returns at once. Otherwise it blocks
 		// and the bucket refills.
 		if timeout > 0 {
-			s.transport.Wait(timeout)
+			l.executors.runTimedWait(s.transport.Wait, timeout)
 		}
 	}
 	return nil

@@ -29,13 +29,18 @@ func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1
 	if err != nil {
 		return nil, newArgumentError("%w", err)
 	}
+	previous := a.server.lifecycle.GetState().Generation.Counter
 	result, err := recovery.Run(layout, request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
 		return a.server.broadcastRecoveryStep(ctx, nodes, step)
 	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return connect.NewResponse(replicastatus.ConvertRecovery(layout, result)), nil
+	response := replicastatus.ConvertRecovery(layout, result)
+	if response.IsApplied && !response.MayLoseCommits {
+		a.server.resumeTokensAfterRecovery(ctx, previous)
+	}
+	return connect.NewResponse(response), nil
 }
 
 func parseRecoverRequest(layout *topology.Topology, message *adminv1.RecoverRequest) (recovery.Request, error) {

@@ -25,11 +25,13 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/server/batching"
 	"github.com/galloway-freight/fencetx/txerror"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/builtin/continuous"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -37,17 +39,20 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/network/relay"
+	"github.com/galloway-freight/fencetx/internal/network/transport"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/resource"
+	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
+	"github.com/galloway-freight/fencetx/internal/security/tokenlist"
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
-	"github.com/galloway-freight/fencetx/internal/transport"
 )
 
 const (
@@ -76,7 +81,10 @@ type Server struct {
 	reportCache  recovery.ReportCache
 
 	timerService *timerservice.Service
+	balancing    balancingState
 	certificates *certs.Reloader
+
+	backupCollector *continuous.Collector
 
 	clientListener net.Listener
 	httpServer     *http.Server
@@ -87,6 +95,12 @@ type Server struct {
 	// clientTLS and authenticator are nil unless the cluster authenticates clients.
 	clientTLS     *tls.Config
 	authenticator *auth.Authenticator
+	// So are these.
+	tokens     *tokenlist.Replicator
+	auditLog   *audit.Log
+	auditFiles *audit.Files
+	// application is the argument of DescribeApplication.
+	application Application
 	// peerClient calls the client ports of other nodes.
 	peerClient  *http.Client
 	peerCallers auth.PeerSet
@@ -106,9 +120,19 @@ type Server struct {
 	err     error
 }
 
+// Application describes the code that the node hosts.
+type Application struct {
+	Version string
+	// AttributeChecks is hosting.Policy.AttributeChecks.
+	AttributeChecks map[string]func(value string) error
+}
+
+// DescribeApplication must precede Serve.
+func (s *Server) DescribeApplication(application Application) { s.application = application }
+
 // Start binds the node's ports, opens its data directory and joins the cluster. It does not wait for
 // readiness. The client port answers once Serve is called.
-func Start(cfg *config.Node, procedures map[string]activity.Procedure, indexes ...protocol.IndexDefinition) (*Server, error) {
+func Start(cfg *config.Node, procedures map[string]activity.Procedure, policy nodeapi.Policy) (*Server, error) {
 	logWriter, err := openLogWriter()
 	if err != nil {
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, err)
@@ -121,7 +145,7 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure, indexes .
 		budget:    limit.NewBudget(cfg.Tuning.MaxPendingBytes),
 		stopped:   make(chan struct{}),
 	}
-	if err := s.openResources(procedures, indexes); err != nil {
+	if err := s.openResources(procedures, &policy); err != nil {
 		defer logWriter.Close()
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, errors.Join(err, s.closeResources()))
 	}
@@ -141,7 +165,7 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure, indexes .
 	return s, nil
 }
 
-func (s *Server) openResources(procedures map[string]activity.Procedure, indexes []protocol.IndexDefinition) error {
+func (s *Server) openResources(procedures map[string]activity.Procedure, policy *nodeapi.Policy) error {
 	var err error
 	s.certificates, err = s.config.LoadCertificates()
 	if err != nil {
@@ -176,6 +200,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		return err
 	}
 	s.publishInstance()
+	s.openAccessFiles()
 	if err := s.openClientPort(); err != nil {
 		return err
 	}
@@ -183,19 +208,27 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 	if err := s.openGRPCPort(); err != nil {
 		return err
 	}
-	allProcedures := map[string]activity.Procedure{}
+	allProcedures := map[string]activity.Procedure{continuous.ProcedureName: s.runBackupProcedure}
 	s.addTimerProcedures(allProcedures)
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
-		Procedures: allProcedures, Indexes: indexes, Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
+		Procedures: allProcedures, Indexes: policy.Indexes, ReplicatedPrefixes: policy.ReplicatedPrefixes,
+		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
+		IsPortClosed: s.transport.IsPortClosed,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
 	engineConfig.ProcessorCount = runtime.GOMAXPROCS(0)
+	engineConfig.ReportRefusal = s.reportRefusal
+	var idleMeter resource.IdleMeter
+	engineConfig.ReadMachineLoad = func() (load relay.MachineLoad) {
+		load.CoreCount, load.IdleTime = idleMeter.ReadIdleTime()
+		return load
+	}
 	s.engineConfig = engineConfig
 	if err := s.startEngine(); err != nil {
 		return err
@@ -206,10 +239,13 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, indexes
 		return nil
 	})
 	s.startTimerService()
+	s.startBackupCollector()
 	s.startMonitoring()
+	s.startTokenExchange()
 	s.startTask(s.watchCertificates)
 	s.startTask(s.logBootstrapReminders)
 	s.startTask(s.probePeers)
+	s.startBalancing()
 	return nil
 }
 
@@ -340,5 +376,6 @@ func (s *Server) drainEngine(ctx context.Context) {
 // handleStateChange follows the node's lifecycle.
 func (s *Server) handleStateChange(generation.State) error {
 	s.publishInstance()
+	s.updateTokenGeneration()
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -46,7 +47,7 @@ func loadConfig(t *testing.T, layout *devcluster.Layout, index int) *config.Node
 
 // startServer starts a node whose application handler answers with the request's protocol.
 func startServer(t *testing.T, layout *devcluster.Layout, index int) *Server {
-	server, err := Start(loadConfig(t, layout, index), nil)
+	server, err := Start(loadConfig(t, layout, index), nil, nodeapi.Policy{})
 	checkNoError(t, err)
 	// t.Context has ended when the cleanup runs, which skips the drain.
 	t.Cleanup(func() { checkNoError(t, server.Shutdown(t.Context())) })
@@ -135,7 +136,7 @@ func TestFailedStartReleasesItsResources(t *testing.T) {
 	cfg := loadConfig(t, layout, 0)
 	listener, err := net.Listen("tcp", cfg.ClientListenAddress)
 	checkNoError(t, err)
-	if _, err := Start(cfg, nil); err == nil || !strings.Contains(err.Error(), cfg.ClientListenAddress) {
+	if _, err := Start(cfg, nil, nodeapi.Policy{}); err == nil || !strings.Contains(err.Error(), cfg.ClientListenAddress) {
 		t.Errorf("error = %v; expected it to name %s", err, cfg.ClientListenAddress)
 	}
 	checkNoError(t, listener.Close())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"runtime/metrics"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -16,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
 
@@ -68,8 +68,11 @@ func (s *Server) getNodeStatus() *adminv1.NodeStatus {
 	replicastatus.AddReplicas(result, &status)
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
+	result.ApplicationVersion = s.application.Version
 	result.Release, result.ClusterVersion = version.GetRelease(), uint32(version.Current)
+	result.Backup = s.getBackupStatus()
 	s.addCertificates(result)
+	s.addBalancingStatus(result)
 	return result
 }
 
@@ -123,16 +126,12 @@ func getProcessStatus(startTime time.Time) *adminv1.ProcessStatus {
 		{Name: "/sched/goroutines:goroutines"},
 	}
 	metrics.Read(samples)
-	status := &adminv1.ProcessStatus{
+	return &adminv1.ProcessStatus{
 		Pid:           int32(os.Getpid()),
 		Uptime:        durationpb.New(time.Since(startTime)),
 		MemoryBytes:   samples[0].Value.Uint64() - samples[1].Value.Uint64(),
 		LiveHeapBytes: samples[2].Value.Uint64(),
 		Goroutines:    samples[3].Value.Uint64(),
+		CpuTime:       durationpb.New(resource.GetProcessTime()),
 	}
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		status.CpuTime = durationpb.New(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()))
-	}
-	return status
 }

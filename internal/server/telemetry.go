@@ -71,6 +71,6 @@ func (s *Server) getProcessMetrics() telemetry.ProcessStatus {
 		Certificates: s.certificates.ListExpiries(), DroppedLogCount: s.logWriter.GetDroppedCount(),
 		Timers: s.timerService.GetStatistics(),
 		Phase:  generation.Phase(directory.Phase), SetAsideCount: len(directory.SetAsideReplicas),
-		GapCount: len(directory.Gaps),
+		GapCount: len(directory.Gaps), Backup: s.backupCollector.GetStatus(),
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/network/transport"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/transport"
 )
 
 func (s *Server) getRaftTimers() transport.RaftTimers {

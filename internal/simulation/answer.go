@@ -25,7 +25,8 @@ func answerRequest(s *scope) error {
 	var arguments wire.Writer
 	protocol.PutOperation(&arguments, &insert.operation)
 	step, lifetime := s.startOperation(newGet(target)), s.startBoundedSpan(s.transaction)
-	call := s.activity.StartCall(activity.Call{Shard: target.shard, IsOperation: true, Arguments: arguments.Data})
+	shard := target.shard
+	call := s.activity.StartCall(activity.Call{Shard: shard, IsOperation: true, Arguments: arguments.Data})
 
 	// The tree runs in the root itself. Its step stands for the writes that the final answer may discard.
 	work := s.newChild("work of the root")
@@ -58,7 +59,7 @@ func answerRequest(s *scope) error {
 	answer := newPut(target, s.newRegisterValue())
 	s.recordOperationResult(s.startOperation(answer), target, protocol.Value{}, nil, false)
 	return s.activity.SetFinalAnswer(activity.FinalAnswer{Err: s.transaction.recordedErr,
-		Replacement: &protocol.Replacement{Shard: target.shard, Key: answer.operation.Key, Value: answer.operation.Value.Bytes}})
+		Replacement: &protocol.Replacement{Shard: shard, Key: answer.operation.Key, Value: answer.operation.Value.Bytes}})
 }
 
 // acceptRecordedError checks that response has a recorded error exactly if root set one, and turns such a

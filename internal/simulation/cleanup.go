@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -107,8 +106,11 @@ func (c *cleanupChecker) checkLocks(node *harness.Node) {
 				continue
 			}
 			for _, shard := range t.shards {
-				if slices.ContainsFunc(status.Groups, func(group consensus.GroupStatus) bool { return group.Group == shard }) {
-					allowedCount++
+				for _, group := range status.Groups {
+					// A split moves and forwards locks to its target.
+					if c.faults.topology.IsSplitFrom(group.Group, shard) {
+						allowedCount++
+					}
 				}
 			}
 		}

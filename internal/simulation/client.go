@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -23,7 +24,7 @@ func (w *workload) runClient() {
 			previous = w.runSession(previous)
 			continue
 		case kindRush:
-			w.runRush()
+			w.runCounterContention()
 			continue
 		case kindUndoProbe:
 			w.runUndoProbe()
@@ -102,18 +103,23 @@ func (w *workload) runOneShot(node *harness.Node, root *scope, request protocol.
 	}
 	minTimestamp := request.MinTimestamp
 	if isFresh {
-		root.lastRun, minTimestamp = root, max(minTimestamp, w.lastAcknowledged[source])
+		minTimestamp = max(minTimestamp, w.lastAcknowledged[source])
+	}
+	// After a pause, a node runs a snapshot that accepts its copies as a fresh one.
+	mayRepeat := isFresh || t.IsSnapshot && w.hasCopies && request.MaxStaleness >= countercopy.MaxAge
+	if mayRepeat {
+		root.lastRun = root
 	}
 	call := node.Submit(&request)
 	if shouldCancel {
 		w.cluster.Schedule(w.drawSleepTime(t), call.Cancel)
 	}
 	response := call.WaitForResponse()
-	if isFresh {
+	if mayRepeat {
 		root, t = root.lastRun, root.lastRun.transaction
-		if root.isAnswer(response.Err) {
-			t.FreshFrom = requestedAt
-		}
+	}
+	if isFresh && root.isAnswer(response.Err) {
+		t.FreshFrom = requestedAt
 	}
 	root.tracef("node %d responds %v", node.GetID(), response.Err)
 	w.acceptRecordedError(root, &response)

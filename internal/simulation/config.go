@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -81,6 +82,11 @@ type config struct {
 	HasFinalCrash bool
 	// TopologyGoalCount is the number of operations on the topology.
 	TopologyGoalCount int
+	// SplitCount is the number of splits and added coordinators under load. Unless it is 0, a shard also splits beside
+	// the restore and beside the disaster.
+	SplitCount int
+	// ReplicatedPrefixes is nil unless the seed has quotes.
+	ReplicatedPrefixes []string
 }
 
 func drawConfig(seed uint64) config {
@@ -127,9 +133,33 @@ func drawConfig(seed uint64) config {
 	}
 	// A small budget makes ordinary transactions take the steps of large ones.
 	c.Settings.StepBudget = drawElement(g, 1, 2, 5, c.Settings.StepBudget, c.Settings.StepBudget)
+	if c.Settings.StepBudget < 8 {
+		// The few decreases of a rush then share probes.
+		c.Settings.MinProbedDecreases = c.Settings.StepBudget
+	}
 	// A small size makes ordinary messages bulk, so that they are fragmented and overtaken.
 	c.Settings.BulkMessageBytes = drawElement(g, 48, 64, 256, c.Settings.BulkMessageBytes, c.Settings.BulkMessageBytes)
+	if g.drawBool(0.4) {
+		c.SplitCount = g.drawInt(1, 5)
+	}
+	if c.Settings.MaxDirectMachines > 0 && g.drawBool(0.2) {
+		c.addRelayNodes()
+	}
+	c.ReplicatedPrefixes = drawElement(g, nil, nil, nil, []string{""}, []string{"q", "c", restoredName})
 	return c
+}
+
+// addRelayNodes gives each site two relays that lead no group, so that most calls pass relays. Relays of one path are
+// direct peers, so relays that lead groups leave few relayed pairs in a small cluster.
+func (c *config) addRelayNodes() {
+	c.Settings.MaxDirectMachines = 0
+	for index := range c.Sites {
+		site := &c.Sites[index]
+		site.Machines = append(slices.Repeat([]string{"first"}, len(site.Nodes)+1), "second")
+		for len(site.Nodes) < len(site.Machines) {
+			site.Nodes = append(site.Nodes, fmt.Sprintf("%s-node-%d", site.Name, len(site.Nodes)+1))
+		}
+	}
 }
 
 func drawSettings(g generator) protocol.Settings {

@@ -2,13 +2,16 @@ package simulation_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/membership"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation"
@@ -106,4 +109,41 @@ func TestFirstConnectionOfCreatorCountsAsRestart(t *testing.T) {
 		s.applyToLinks((*harness.Link).Restore, id, creators[:index]...)
 	}
 	s.writeAddedCounter(1)
+}
+
+// A split commits just before a forced recovery, and the nodes learn of it only afterwards. The recovery has replaced
+// the tokens of its creators, so the target waits for a second one. The test commits the change after the first.
+func TestRecoveryMissesNewGroup(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	gateway, source := s.GetNode(1), s.getShard(4)
+	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 4, "x", 1) })
+	goal := topology.NewSplitGoal(nil, s.topology.GetGroup(source).Name)
+	change := goal
+	change.Creators = s.selectCreators([...]string{"site-4", "site-5"})
+	recoverWithoutLastNode := func() *recovery.Plan {
+		result, err := gateway.Recover(gateway.NewAcceptingRequest([]ident.NodeID{siteCount}))
+		if err != nil || !result.IsApplied {
+			t.Fatalf("the recovery has the result %+v and the error %v", result, err)
+		}
+		s.requireCounter(1, 1, "absent", 0)
+		return result.Plan
+	}
+	s.GetNode(siteCount).Crash(true)
+	recoverWithoutLastNode()
+	if err := s.proposeChange(s.topology, change); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(5 * time.Second)
+	target := gateway.GetEngine().GetTopology().FindUnfinishedSplit(source)
+	var violation error
+	if target != 0 {
+		violation = fmt.Errorf("the split to group %d is unfinished after 5 s", target)
+	}
+	knownbug.ExpectFailure(t, "recovery-misses-new-group", violation)
+	if groups := recoverWithoutLastNode().ListEmptyGroups(); !slices.Equal(groups, []ident.GroupID{target}) {
+		t.Fatalf("the second recovery starts the groups %v without data, expected the target %d", groups, target)
+	}
+	s.waitUntil("the end of the split", func() bool { return !gateway.GetEngine().GetTopology().IsSplitUnfinished(target) })
+	s.requireCounter(1, 4, "x", 1)
 }

@@ -4,9 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -45,11 +48,13 @@ func (s *simulation) checkNoAlarm() {
 	}
 }
 
-// runDisaster takes two or three disks of one group, or their machines. No read may then miss a commit until the
+// injectQuorumLoss takes two or three disks of one group, or their machines. No read may then miss a commit until the
 // operator has forced a recovery. Afterwards every group must work, also once the lost disks are back.
-func (s *simulation) runDisaster() {
+func (s *simulation) injectQuorumLoss() {
 	w := s.workload
-	voters := slices.Clone(drawElement(w.generator, s.faults.topology.Groups...).Replicas)
+	w.disasterLayout = s.faults.topology
+	group := drawElement(w.generator, s.faults.topology.Groups...)
+	voters := slices.Clone(group.Replicas)
 	w.Shuffle(len(voters), func(left, right int) { voters[left], voters[right] = voters[right], voters[left] })
 	failedNodes, endOutage := voters[:w.drawInt(2, 3)], func() {}
 	s.faults.counts[map[int]string{2: "two_lost_disks", 3: "three_lost_disks"}[len(failedNodes)]]++
@@ -63,6 +68,12 @@ func (s *simulation) runDisaster() {
 	}
 	s.startAtomicWriters()
 	s.writeDurableCounters(1)
+	source := group.ID
+	if group.Role != topology.RoleShard {
+		source = w.drawSplitSource()
+	}
+	// The disks are lost before, during or after the split.
+	split := s.startSplit(source, evidenceDelay+3*replicationDelay)
 	s.cluster.RunFor(evidenceDelay)
 
 	hasSurvivor := s.findSurvivingGroups(failedNodes)
@@ -72,17 +83,36 @@ func (s *simulation) runDisaster() {
 	s.readDurableCounters(1, false, nil)
 	s.runEvent(func() { s.updateClusterFiles(failedNodes) })
 	lossyGroups := s.recoverCluster()
-	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return !hasSurvivor[shard] && lossyGroups[shard] })
+	if lossyGroups[topologyrecord.Shard] && !hasSurvivor[topologyrecord.Shard] {
+		s.faults.forgetLostChanges()
+	}
+	isLost := func(group ident.GroupID) bool { return !hasSurvivor[group] && lossyGroups[group] }
+	s.readDurableCounters(1, true, func(shard ident.GroupID) bool { return slices.ContainsFunc(s.listDisasterOwners(shard), isLost) })
 	s.writeDurableCounters(2)
 	s.rejoinLostNodes(nil)
-	s.startCluster()
+	s.runEvent(s.startNodes)
+	s.waitForDisasterTask("the split beside the disaster", split)
+	// A second recovery has left out the removed nodes again.
+	s.rejoinLostNodes(nil)
+	s.waitUntilSettled()
 	s.readDurableCounters(2, true, nil)
 	s.checkPartialWrites()
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
 		s.faults.counts["recovery_without_loss"]++
 	}
-	s.checkFinalRecords(s.cluster.GetNodes(), slices.DeleteFunc(slices.Clone(w.records.all), func(r *record) bool { return !hasSurvivor[r.shard] }))
+	mayBeLost := func(r *record) bool {
+		owner := keyspace.RelocateKey(w.disasterLayout, r.shard, protocol.Key{Name: r.name})
+		// A target that the split has added since has no entry in hasSurvivor.
+		return !hasSurvivor[owner] || slices.ContainsFunc(s.listDisasterOwners(owner), isLost)
+	}
+	s.checkFinalRecords(s.cluster.GetNodes(), slices.DeleteFunc(slices.Clone(w.records.all), mayBeLost))
 	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
+}
+
+// listDisasterOwners returns the shards that may have had records of shard since the start of the disaster.
+func (s *simulation) listDisasterOwners(shard ident.GroupID) []ident.GroupID {
+	targets := slices.DeleteFunc(s.faults.topology.ListSplitTargets(shard), s.workload.disasterLayout.HasGroup)
+	return append(targets, shard)
 }
 
 // findSurvivingGroups returns the groups of which a node outside failedNodes has every commit so far.
@@ -141,21 +171,21 @@ func (s *simulation) replaceDisks(failedNodes []ident.NodeID, disks []*memdisk.D
 	}
 }
 
-// runAtShards runs one task for each shard, and waits for all.
+// runAtShards runs one task for each shard from before the disaster, and waits for all.
 func (s *simulation) runAtShards(description string, run func(shard ident.GroupID)) {
 	var tasks []*harness.ClientTask
-	for _, shard := range s.faults.topology.GetShards("") {
+	for _, shard := range s.workload.disasterLayout.GetShards("") {
 		tasks = append(tasks, s.cluster.Spawn(func() { run(shard) }))
 	}
 	for _, task := range tasks {
-		s.waitUntil(description, task.IsDone)
+		s.waitForDisasterTask(description, task)
 	}
 }
 
 func (s *simulation) writeDurableCounters(value int64) {
 	s.runAtShards("the write of the durable counters", func(shard ident.GroupID) {
 		s.workload.repeatRequest(s.workload.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
-			return writeCounters(a, []ident.GroupID{shard}, durableName, value)
+			return writeCounter(a, shard, findOwnedName(s.workload.disasterLayout, shard, durableName), value)
 		}))
 	})
 }
@@ -172,7 +202,7 @@ func (s *simulation) readDurableCounters(expected int64, isAvailable bool, isLos
 		var value int64
 		kind := drawElement(w.generator, protocol.RequestRun, protocol.RequestRunSnapshot)
 		request := w.newScriptRequest(kind, func(a *activity.Activity) error {
-			read, err := readCounter(a, shard, durableName)
+			read, err := readCounter(a, shard, findOwnedName(w.disasterLayout, shard, durableName))
 			if err == nil {
 				value = read
 			}

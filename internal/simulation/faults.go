@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -112,6 +113,9 @@ type injector struct {
 	hasLostQuorum map[ident.GroupID]bool
 	// versionsAtLoss has the version of each group's descriptor before that loss.
 	versionsAtLoss map[ident.GroupID]uint64
+	// lossyGeneration, unless zero, has lost the topology changes after keptVersion.
+	lossyGeneration generation.ID
+	keptVersion     int
 	// undoFunctions has one idempotent function for each injected fault.
 	undoFunctions []func()
 	nodes         map[*harness.Node]*nodeFaults

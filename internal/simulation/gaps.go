@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -22,11 +23,15 @@ const (
 type atomicWrite struct {
 	id     ident.TransactionID
 	shards []ident.GroupID
+	// layout places the counters.
+	layout *topology.Topology
 	// installedCount is the number of shards that have the counter after the recovery.
 	installedCount int
 }
 
-func (a *atomicWrite) getName() string { return fmt.Sprint("atomic/", a.id) }
+func (a *atomicWrite) getName(shard ident.GroupID) string {
+	return findOwnedName(a.layout, shard, fmt.Sprint("atomic/", a.id))
+}
 
 // atomicWriters run during a disaster, so that its recovery can leave transactions partly installed.
 type atomicWriters struct {
@@ -40,7 +45,7 @@ func (s *simulation) startAtomicWriters() {
 	for range atomicWriterCount {
 		w.atomicWriters.tasks = append(w.atomicWriters.tasks, s.cluster.Spawn(func() {
 			for !w.atomicWriters.isStopped {
-				shards := slices.Clone(s.faults.topology.GetShards(""))
+				shards := w.disasterLayout.GetShards("")
 				w.Shuffle(len(shards), func(left, right int) { shards[left], shards[right] = shards[right], shards[left] })
 				w.tryRequest(w.newAtomicWrite(shards[:min(len(shards), w.drawInt(2, 3))]))
 			}
@@ -50,9 +55,9 @@ func (s *simulation) startAtomicWriters() {
 
 func (w *workload) newAtomicWrite(shards []ident.GroupID) protocol.Request {
 	return w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
-		write := &atomicWrite{id: a.GetTransactionID(), shards: shards}
+		write := &atomicWrite{id: a.GetTransactionID(), shards: shards, layout: w.disasterLayout}
 		w.atomicWriters.writes = append(w.atomicWriters.writes, write)
-		return writeCounters(a, shards, write.getName(), 1)
+		return writeCounters(a, shards, write.getName, 1)
 	})
 }
 
@@ -75,7 +80,9 @@ func (s *simulation) checkPartialWrites() {
 		s.faults.counts["partial_transaction"]++
 		timestamp := clock.Timestamp(s.workload.transactionByID[write.id].LoggedTimestamp)
 		containsWrite := func(g gap.Gap) bool { return g.Contains(write.id.Coordinator, timestamp) }
-		isReportedAt := func(shard ident.GroupID) bool { return slices.ContainsFunc(reports[shard].Gaps, containsWrite) }
+		isReportedAt := func(shard ident.GroupID) bool {
+			return slices.ContainsFunc(s.listDisasterOwners(shard), func(owner ident.GroupID) bool { return slices.ContainsFunc(reports[owner].Gaps, containsWrite) })
+		}
 		if !slices.ContainsFunc(write.shards, isReportedAt) {
 			s.cluster.Failf("transaction %s with timestamp %d is installed on %d of the shards %v, and lies in no gap",
 				write.id, timestamp, write.installedCount, write.shards)
@@ -92,7 +99,7 @@ func (s *simulation) countInstalledWrites(shard ident.GroupID) {
 		counters := make([]int64, len(chunk))
 		w.repeatRequest(w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
 			for index, write := range chunk {
-				counter, err := readCounter(a, shard, write.getName())
+				counter, err := readCounter(a, shard, write.getName(shard))
 				if err != nil {
 					return err
 				}

@@ -7,7 +7,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // A query stands for a read of one record that it covers, so the history checks a phantom like any other stale read.
@@ -71,15 +70,16 @@ func (s *scope) readByIndex(a *activity.Activity, next access) (protocol.Value, 
 
 // findInPages reads the pages of q up to target.
 func (s *scope) findInPages(a *activity.Activity, target *record, q protocol.Query) (protocol.Value, error) {
-	shards := []ident.GroupID{target.shard}
+	owners := []protocol.Owner{{Shard: target.shard, Epoch: target.epoch}}
 	if s.drawBool(0.2) {
-		shards = s.shards
+		// A node may not know the newest owners yet, which no fault would explain.
+		owners = s.listOwners(!s.transaction.IsSnapshot)
 	}
-	for _, shard := range shards {
-		s.touchShard(shard)
+	for _, owner := range owners {
+		s.touchShard(owner.Shard)
 	}
 	for {
-		page, err := query.ReadPage(activity.Builtin{Activity: a}, shards, &q)
+		page, err := query.ReadPage(activity.Builtin{Activity: a}, owners, &q)
 		if err != nil {
 			return protocol.Value{}, err
 		}
@@ -109,6 +109,7 @@ func (s *scope) findInPage(page *protocol.Page, target *record, q *protocol.Quer
 // sendQuery reads the record of next in one page of a range.
 func (s *session) sendQuery(next access, childID uint64) protocol.Response {
 	q := s.drawRangeQuery(next)
+	q.Epoch = next.record.epoch
 	if q.Range.Start.Name != next.record.name {
 		q.Limit, q.MaxBytes = query.MaxLimit, query.MaxPageBytes
 	}

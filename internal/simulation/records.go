@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/history"
@@ -13,8 +14,10 @@ import (
 
 // record is a key that the workload uses. Names are unique in the cluster.
 type record struct {
-	name  string
+	name string
+	// shard has owned the record in epoch.
 	shard ident.GroupID
+	epoch uint64
 	// partner is the other record of a pair, or nil. Every commit keeps the two equal, and only
 	// writePair and probes change them.
 	partner *record
@@ -24,15 +27,17 @@ type record struct {
 
 // recordSet is all records of a simulation.
 type recordSet struct {
-	all []*record
+	// getLayout returns the newest topology.
+	getLayout func() *topology.Topology
+	all       []*record
 	// paired has both records of each pair that is not a probe's. unpaired has the other registers and the counters.
 	paired, unpaired []*record
 	// requestIDs has the registers that only answerRequest changes.
 	requestIDs []*record
 }
 
-func drawRecords(g generator, c *workloadConfig, shards []ident.GroupID) recordSet {
-	var set recordSet
+func drawRecords(g generator, c *workloadConfig, shards []ident.GroupID, getLayout func() *topology.Topology) recordSet {
+	set := recordSet{getLayout: getLayout}
 	for range c.PairCount {
 		first := set.addPair(g, shards)
 		set.paired = append(set.paired, first, first.partner)
@@ -53,7 +58,8 @@ func drawRecords(g generator, c *workloadConfig, shards []ident.GroupID) recordS
 }
 
 func (s *recordSet) addRecord(prefix string, shard ident.GroupID) *record {
-	added := &record{name: fmt.Sprintf("%s%d@%d", prefix, len(s.all), shard), shard: shard}
+	layout := s.getLayout()
+	added := &record{name: findOwnedName(layout, shard, fmt.Sprintf("%s%d@%d", prefix, len(s.all), shard)), shard: shard, epoch: layout.GetOwnershipEpoch(shard)}
 	s.all = append(s.all, added)
 	return added
 }

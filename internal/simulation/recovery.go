@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
@@ -50,10 +51,12 @@ func (s *simulation) recoverCluster() (lossyGroups map[ident.GroupID]bool) {
 	}
 	var request recovery.Request
 	s.runEvent(func() { request = gateway.NewAcceptingRequest(gateway.ListSilentNodes()) })
+	groupCount := len(gateway.GetEngine().GetTopology().Groups)
 	plan := s.runRecoverCommand(gateway, request)
 	if plan == nil {
 		return nil
 	}
+	s.plannedGroupCount = groupCount
 	s.faults.counts["forced_recovery"]++
 	s.discardSetAside(plan)
 	lossyGroups = map[ident.GroupID]bool{}
@@ -61,6 +64,33 @@ func (s *simulation) recoverCluster() (lossyGroups map[ident.GroupID]bool) {
 		lossyGroups[group] = planned.Descriptor.Generation != 0
 	}
 	return lossyGroups
+}
+
+// waitForDisasterTask waits for task, and follows the runbook of the known issue recovery-misses-new-group meanwhile.
+func (s *simulation) waitForDisasterTask(description string, task *harness.ClientTask) {
+	s.waitUntil(description, func() bool { return task.IsDone() || s.hasMissedGroup() })
+	if s.hasMissedGroup() {
+		s.faults.counts["recovery_of_missed_group"]++
+		s.recoverCluster()
+		s.waitUntil(description, task.IsDone)
+	}
+}
+
+// hasMissedGroup reports a group that the last recovery did not know, and all of whose creators' tokens it has replaced.
+func (s *simulation) hasMissedGroup() bool {
+	layout := s.faults.topology
+	if s.plannedGroupCount == 0 || len(layout.Groups) <= s.plannedGroupCount {
+		return false
+	}
+	group := layout.Groups[s.plannedGroupCount]
+	// Another recovery would miss the group again until a member has learned of it.
+	if gateway := s.findGateway(nil); gateway == nil || !gateway.GetEngine().GetTopology().HasGroup(group.ID) {
+		return false
+	}
+	return !slices.ContainsFunc(group.Initial.Voters, func(id ident.NodeID) bool {
+		node := s.cluster.GetNode(id)
+		return node.IsRunning() && layout.FindCreator(group.ID, id).Token == topology.Nonce(node.GetDisk().GetState().Token)
+	})
 }
 
 // runRecoverCommand returns the applied plan, or nil. The first run may be interrupted, and one complete run must suffice.
@@ -128,15 +158,20 @@ func (s *simulation) runInterruptedRecovery(gateway *harness.Node, request recov
 	s.cluster.Tracef("the interrupted recovery has the error %v", err)
 }
 
+func findLatestGeneration(cluster *harness.Cluster) (latest generation.ID) {
+	for _, node := range cluster.GetNodes() {
+		if id := node.GetDisk().GetState().Generation; id.Counter > latest.Counter {
+			latest = id
+		}
+	}
+	return latest
+}
+
 // rejoinLostNodes starts the nodes that a recovery has left out, among them the removed ones. Each but excluded
 // must stop with its replicas, and rejoins after the discard command.
 func (s *simulation) rejoinLostNodes(excluded *harness.Node) {
-	var current generation.ID
-	for _, node := range s.cluster.GetNodes() {
-		if id := node.GetDisk().GetState().Generation; id.Counter > current.Counter {
-			current = id
-		}
-	}
+	current := findLatestGeneration(s.cluster)
+	var removedNodes []*harness.Node
 	for _, node := range s.cluster.GetNodes() {
 		if node == excluded || !current.Supersedes(node.GetDisk().GetState().Generation) {
 			continue
@@ -149,6 +184,15 @@ func (s *simulation) rejoinLostNodes(excluded *harness.Node) {
 				s.cluster.Failf("the lost node %d has deleted its replica of group %d", node.GetID(), group)
 			}
 		}
+		if s.faults.topology.GetNode(node.GetID()).IsRemoved {
+			removedNodes = append(removedNodes, node)
+		} else {
+			s.discardData(node)
+		}
+	}
+	// No member dials a removed node, and its cluster file may name only lost ones. Once empty, it would join the earlier
+	// generation of such a node that has not stopped yet, and would then need another discard.
+	for _, node := range removedNodes {
 		s.discardData(node)
 	}
 }

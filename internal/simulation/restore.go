@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -49,6 +51,7 @@ func (s *simulation) runRestore() {
 	}
 	tasks := []*harness.ClientTask{s.cluster.Spawn(func() { r.sendRequests(batches) }), s.cluster.Spawn(r.repeatEarlierRequests),
 		s.cluster.Spawn(r.runApplication), s.cluster.Spawn(r.runApplication)}
+	tasks = append(tasks, s.startSplit(r.shards[0], r.drawDuration(time.Millisecond, time.Second)))
 	s.faults.startFaults()
 	s.cluster.RunFor(s.config.Duration / 2)
 	s.runEvent(s.faults.stopFaults)
@@ -103,9 +106,9 @@ func (r *restorer) runApplication() {
 				return err
 			}
 			hasWritten = true
-			return writeCounters(a, r.shards, restoredName, changedValue)
+			return writeCounters(a, r.shards, func(ident.GroupID) string { return restoredName }, changedValue)
 		})
-		request.MaxStaleness = drawElement(r.generator, 0, shard.MaxStaleness)
+		request.MaxStaleness = drawElement(r.generator, 0, shard.MaxStaleness, countercopy.MaxAge)
 		hasCommitted := r.tryRequest(request)
 		r.isChanged = r.isChanged || hasCommitted && hasWritten
 	}

@@ -45,3 +45,31 @@ func TestRestoreMarkerOmitsAddedSite(t *testing.T) {
 		t.Errorf("error = %v, expected a retryable refusal", err)
 	}
 }
+
+func (s *scenario) proposeSplit() *txerror.Error {
+	change := topology.NewSplitGoal(nil, "site-4/shard-1")
+	change.Creators = s.selectCreators([...]string{"site-1", "site-2"})
+	return s.proposeChange(s.topology, change)
+}
+
+func TestShardSplitsDuringRestore(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	if err := s.setRestoreMarker(protocol.RestorePrepared); err != nil {
+		t.Fatal("setup:", err)
+	}
+	if err := s.proposeSplit(); err == nil || err.Reason != protocol.ReasonRestoreUnfinished {
+		t.Errorf("error = %v, expected a refusal because of the restore", err)
+	}
+}
+
+func TestRestoreMarkerOmitsAddedShard(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	if err := s.proposeSplit(); err != nil {
+		t.Fatal("setup:", err)
+	}
+	if err := s.setRestoreMarker(protocol.RestorePrepared); err == nil || err.Code != txerror.Unavailable {
+		t.Errorf("error = %v, expected a retryable refusal", err)
+	}
+}

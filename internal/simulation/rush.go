@@ -16,8 +16,8 @@ import (
 // maxRushCount bounds the rushes of one seed.
 const maxRushCount = 3
 
-// runRush runs overlapping required decreases and refunds of two new counters, so that they become scarce.
-func (w *workload) runRush() {
+// runCounterContention runs overlapping required decreases and refunds of two new counters, so that they become scarce.
+func (w *workload) runCounterContention() {
 	w.rushCount++
 	if w.rushCount > maxRushCount {
 		return

@@ -6,7 +6,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // scanProbability is the share of a snapshot's reads that a scan serves.
@@ -15,10 +14,10 @@ const scanProbability = 0.3
 // readByScan returns the value of target in a prefix scan, so that the history checks it like any read.
 // The scan may span all shards, may take a page for each record, and may stop early.
 func (s *scope) readByScan(target *record) (value protocol.Value, _ error) {
-	keyRange := scan.Range{Shards: []ident.GroupID{target.shard}, Prefix: protocol.NewPrefix(protocol.SpaceSite, target.name[:s.IntN(3)]),
+	keyRange := scan.Range{Shards: []protocol.Owner{s.locateOwner(target)}, Prefix: protocol.NewPrefix(protocol.SpaceSite, target.name[:s.IntN(3)]),
 		PageBytes: drawElement(s.generator, 1, 100, 0)}
 	if s.drawBool(0.3) {
-		keyRange.Shards = s.shards
+		keyRange.Shards = s.listOwners(false)
 	}
 	previous, stopsEarly := "", s.drawBool(0.5)
 	for scanned, err := range scan.IterateInActivity(activity.Builtin{Activity: s.activity}, keyRange) {

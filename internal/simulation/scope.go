@@ -36,7 +36,7 @@ type scope struct {
 	mayRunLong bool
 	// span is the lifetime of a call that is limited to one deadline, or nil.
 	span *span
-	// lastRun is nil except in the first root of a fresh snapshot.
+	// lastRun is nil except in the first root of a snapshot that may run as a fresh one.
 	lastRun *scope
 
 	// body, activity and node are set for a procedure.

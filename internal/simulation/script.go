@@ -55,11 +55,17 @@ func readCounter(a *activity.Activity, shard ident.GroupID, name string) (int64,
 	return value.Counter, err
 }
 
-func writeCounters(a *activity.Activity, shards []ident.GroupID, name string, counter int64) error {
+func writeCounter(a *activity.Activity, shard ident.GroupID, name string, counter int64) error {
 	operation := protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: name}}
 	operation.Value = protocol.Value{Kind: protocol.ValueCounter, Counter: counter}
+	_, err := a.Access(a.GetContext(), shard, operation)
+	return err
+}
+
+// writeCounters writes the counter that getName names at each of shards.
+func writeCounters(a *activity.Activity, shards []ident.GroupID, getName func(ident.GroupID) string, counter int64) error {
 	for _, shard := range shards {
-		if _, err := a.Access(a.GetContext(), shard, operation); err != nil {
+		if err := writeCounter(a, shard, getName(shard), counter); err != nil {
 			return err
 		}
 	}

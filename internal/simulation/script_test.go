@@ -7,6 +7,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
 // The checker is told that an open transaction has ended, so its lock seems to outlast the bound.
@@ -21,7 +22,7 @@ func TestCleanupBoundCoversScripts(t *testing.T) {
 	s.cluster.Schedule(0, w.cleanup.checkPeriodically)
 	s.runTask("the script", func() {
 		w.tryRequest(w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
-			err := writeCounters(a, w.shards, "x", 1)
+			err := writeCounters(a, w.shards, func(ident.GroupID) string { return "x" }, 1)
 			w.transactionByID[a.GetTransactionID()].endTime = s.cluster.GetTime()
 			s.cluster.Sleep(time.Second)
 			return err

@@ -2,7 +2,7 @@
 //
 // A seed draws a cluster, its settings, a workload mix and a fault mix, and determines the execution
 // completely. Run checks safety while faults occur, and then progress and the absence of leaks after
-// they stop. docs/testing.md lists the checks.
+// they stop. docs/internals/testing.md lists the checks.
 package simulation
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -53,9 +54,18 @@ func Run(seed uint64, trace io.Writer) Result {
 		result.Hash = s.cluster.GetHash()
 	}
 	if err != nil {
-		result.Err = fmt.Errorf("seed %d: %w\nreplay: go run -tags invariants ./internal/simulation/cmd/simulate -first-seed %d -count 1 -trace", seed, err, seed)
+		result.Err = fmt.Errorf("seed %d: %w\nreplay: %s", seed, err, formatReplayCommand(seed))
 	}
 	return result
+}
+
+// formatReplayCommand repeats the build tag of this binary, because the tag changes the execution.
+func formatReplayCommand(seed uint64) string {
+	tags := ""
+	if invariant.IsExhaustive {
+		tags = "-tags invariants "
+	}
+	return fmt.Sprintf("go run %s./internal/simulation/cmd/simulate -first-seed %d -count 1 -trace", tags, seed)
 }
 
 type simulation struct {
@@ -64,6 +74,10 @@ type simulation struct {
 	faults     *injector
 	workload   *workload
 	statistics *Statistics
+	// quoter is nil unless the seed has replicated counters.
+	quoter *quoter
+	// plannedGroupCount is the number of groups that the last recovery after a disaster has known, or 0.
+	plannedGroupCount int
 }
 
 func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simulation, error) {
@@ -79,7 +93,7 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 		Seed: seed, Topology: layout, Settings: c.Settings, Procedures: map[string]activity.Procedure{procedureName: w.runProcedure, scan.ProcedureName: activity.AdaptBuiltin(scan.RunProcedure),
 			membership.ProcedureName: w.runTopologyProcedure, protocol.RestoreProcedure: w.runRestoreProcedure,
 			scriptProcedureName: w.runScriptProcedure, query.ShardProcedureName: activity.AdaptBuiltin(query.RunAtShard)},
-		Indexes:      []protocol.IndexDefinition{parityIndex},
+		Indexes: []protocol.IndexDefinition{parityIndex}, ReplicatedPrefixes: c.ReplicatedPrefixes,
 		GetRoundTrip: c.getRoundTrip, DiskLatency: c.DiskLatency, TaskLatency: c.TaskLatency, OnCommit: w.recordLoggedCommit, Trace: trace,
 		DrawExecutorCount: func(random *rand.Rand) int { return max(random.IntN(10), ident.MinExecutorCount) },
 		OnTopology:        func(node ident.NodeID, adopted *topology.Topology) { s.faults.mergeTopology(node, adopted) },
@@ -93,7 +107,11 @@ func newSimulation(seed uint64, trace io.Writer, statistics *Statistics) (*simul
 	for _, site := range layout.Sites {
 		w.shards = append(w.shards, site.Shards...)
 	}
-	w.records = drawRecords(w.generator, w.config, w.shards)
+	w.records = drawRecords(w.generator, w.config, w.shards, func() *topology.Topology { return s.faults.topology })
+	w.hasSplits = c.SplitCount > 0
+	if c.ReplicatedPrefixes != nil {
+		s.quoter = newQuoter(w)
+	}
 	return s, nil
 }
 
@@ -113,10 +131,15 @@ func (s *simulation) runPhases() error {
 	for range consumerCount {
 		clients = append(clients, cluster.Spawn(w.runConsumer))
 	}
+	if q := s.quoter; q != nil {
+		clients = append(clients, cluster.Spawn(q.runWriter), cluster.Spawn(q.runReader), cluster.Spawn(q.runReader))
+	}
 	cluster.Schedule(0, w.cleanup.checkPeriodically)
 	s.faults.startFaults()
 	changes := &changer{workload: w}
 	cluster.Spawn(func() { changes.runGoals(s.config.TopologyGoalCount) })
+	splits := &changer{workload: w}
+	cluster.Spawn(func() { splits.runSplits(s.config.SplitCount) })
 	cluster.RunFor(s.config.Duration)
 	s.runEvent(s.faults.stopFaults)
 	cluster.Tracef("faults stop")
@@ -124,6 +147,9 @@ func (s *simulation) runPhases() error {
 	// One goal can take many moves, each with a snapshot transfer, so each goal has a timeout of its own.
 	for count := range s.config.TopologyGoalCount {
 		s.waitUntil("a topology goal", func() bool { return changes.reachedCount > count })
+	}
+	for count := range s.config.SplitCount {
+		s.waitUntil("a split", func() bool { return splits.reachedCount > count })
 	}
 
 	s.waitUntilSettled()
@@ -160,7 +186,7 @@ func (s *simulation) runPhases() error {
 	s.runRestore()
 	// Evidence must survive on a node outside the group.
 	if len(s.faults.topology.ListMembers()) > topology.ReplicaCount {
-		s.runDisaster()
+		s.injectQuorumLoss()
 	}
 	return s.checkHistory()
 }
@@ -218,12 +244,14 @@ func (s *simulation) waitUntilAbsent(findProblem func() string) {
 }
 
 func (s *simulation) startCluster() {
-	s.runEvent(func() {
-		for _, node := range s.cluster.GetNodes() {
-			node.Start()
-		}
-	})
+	s.runEvent(s.startNodes)
 	s.waitUntilSettled()
+}
+
+func (s *simulation) startNodes() {
+	for _, node := range s.cluster.GetNodes() {
+		node.Start()
+	}
 }
 
 // waitUntilSettled waits until every replica has recovered and every group is led by its home site.
@@ -255,6 +283,8 @@ func (s *simulation) checkFinalRecords(nodes []*harness.Node, records []*record)
 	s.cluster.Tracef("waiting for the cleanup")
 	s.waitUntilAbsent(func() string { return findLeak(nodes) })
 	s.faults.checkIntegrity()
+	// One call cannot forward hundreds of reads in turn within its deadline.
+	s.workload.learnOwners(1)
 	s.runTask("the final state", func() {
 		isRemoved := func(node *harness.Node) bool { return s.faults.topology.GetNode(node.GetID()).IsRemoved }
 		node := drawElement(s.faults.generator, slices.DeleteFunc(slices.Clone(nodes), isRemoved)...)
@@ -269,6 +299,11 @@ func (s *simulation) checkHistory() error {
 	statistics := s.statistics
 	statistics.Seeds, statistics.SimulatedTime = 1, s.cluster.GetTime()
 	statistics.Events, statistics.Frames = s.cluster.GetEventCount(), s.cluster.GetFrameCounts().Sent
+	for _, node := range s.cluster.GetNodes() {
+		if !node.IsStopped() {
+			statistics.RelayedFrames += node.GetEngine().GetStatus().Counters.RelayedFrames
+		}
+	}
 	statistics.Variants, statistics.Faults = map[string]uint64{variantNames[s.config.Settings.Elimination]: 1}, s.faults.counts
 	statistics.TopologyChanges = map[string]uint64{}
 	for _, change := range s.faults.topology.Changes {

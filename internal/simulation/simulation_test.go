@@ -66,7 +66,7 @@ func runSeeds(t *testing.T, totals *Statistics, seedCount uint64) {
 
 func listMissingEvents(totals *Statistics) []string {
 	hasEvent := map[string]bool{
-		"all 6 topology changes": len(totals.TopologyChanges) == 6,
+		"all 8 topology changes": len(totals.TopologyChanges) == 8,
 		"all variants":           len(totals.Variants) == len(variantNames),
 		"feed change":            totals.FeedChanges > 0,
 		"expired cursor":         totals.ExpiredCursors > 0,
@@ -74,7 +74,9 @@ func listMissingEvents(totals *Statistics) []string {
 		"failed required Add":    totals.RequiredFailures > 0,
 		"page of a query":        totals.QueryPages > 0,
 		"orphan read":            totals.OrphanReads > 0,
+		"relayed frame":          totals.RelayedFrames > 0,
 		"unknown outcome":        totals.UnknownOutcomes > 0,
+		"answer from copies":     totals.LocalSnapshots > 0,
 	}
 	for _, kind := range faultKinds {
 		hasEvent[kind.name] = totals.Faults[kind.name] > 0

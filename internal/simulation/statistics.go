@@ -17,7 +17,8 @@ type Statistics struct {
 	Variants, Faults map[string]uint64
 	// TopologyChanges counts the committed changes by kind.
 	TopologyChanges map[string]uint64
-	Frames          uint64
+	// RelayedFrames counts the frames that the last process of each node has forwarded.
+	Frames, RelayedFrames uint64
 	// Transactions counts the attempts that started. Commits includes those whose clients did not learn the outcome.
 	Transactions, Commits, AcknowledgedCommits, UnknownOutcomes uint64
 	// RecordedErrors counts the commits whose client received a recorded error.
@@ -35,6 +36,8 @@ type Statistics struct {
 	Views, ReorderedViews uint64
 	// FreshViews counts the answers of snapshots that had to be fresh, and RepeatedSnapshots their additional runs.
 	FreshViews, RepeatedSnapshots uint64
+	// LocalSnapshots counts the quotes that their nodes answered from copies alone.
+	LocalSnapshots uint64
 	// FeedChanges counts the changes that consumers received, and ExpiredCursors their restarts.
 	FeedChanges, ExpiredCursors uint64
 	// ChildEvents counts the cancellations, rejected outputs and deadlocks of children by kind.
@@ -50,6 +53,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.Faults = addCounts(s.Faults, other.Faults)
 	s.TopologyChanges = addCounts(s.TopologyChanges, other.TopologyChanges)
 	s.Frames += other.Frames
+	s.RelayedFrames += other.RelayedFrames
 	s.Transactions += other.Transactions
 	s.Commits += other.Commits
 	s.AcknowledgedCommits += other.AcknowledgedCommits
@@ -64,6 +68,7 @@ func (s *Statistics) Add(other *Statistics) {
 	s.ReorderedViews += other.ReorderedViews
 	s.FreshViews += other.FreshViews
 	s.RepeatedSnapshots += other.RepeatedSnapshots
+	s.LocalSnapshots += other.LocalSnapshots
 	s.FeedChanges += other.FeedChanges
 	s.ExpiredCursors += other.ExpiredCursors
 	s.ChildEvents = addCounts(s.ChildEvents, other.ChildEvents)
@@ -82,19 +87,21 @@ func addCounts(total, counts map[string]uint64) map[string]uint64 {
 // String formats the statistics as lines of text.
 func (s *Statistics) String() string {
 	return fmt.Sprintf(`seeds:          %d (%s)
-simulated time: %s (%d events, %d frames)
+simulated time: %s (%d events, %d frames, %d forwarded by relays)
 faults:         %s
 topology:       %s
 transactions:   %d (%d committed, %d with a recorded error, %d with an unknown outcome)
 reads:          %d (%d in aborted activities, %d results received by orphans, %d required failures)
 views:          %d (%d in another serial order)
 fresh answers:  %d (%d repeated runs)
+local answers:  %d
 feed changes:   %d (%d expired cursors)
 children:       %s`,
-		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, formatCounts(s.Faults), formatCounts(s.TopologyChanges),
+		s.Seeds, formatCounts(s.Variants), s.SimulatedTime.Round(time.Second), s.Events, s.Frames, s.RelayedFrames,
+		formatCounts(s.Faults), formatCounts(s.TopologyChanges),
 		s.Transactions, s.Commits, s.RecordedErrors, s.UnknownOutcomes, s.Reads, s.AbortedReads, s.OrphanReads, s.RequiredFailures,
 		s.Views, s.ReorderedViews,
-		s.FreshViews, s.RepeatedSnapshots, s.FeedChanges, s.ExpiredCursors, formatCounts(s.ChildEvents))
+		s.FreshViews, s.RepeatedSnapshots, s.LocalSnapshots, s.FeedChanges, s.ExpiredCursors, formatCounts(s.ChildEvents))
 }
 
 func formatCounts(counts map[string]uint64) string {

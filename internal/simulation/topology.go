@@ -76,7 +76,7 @@ func listSources(layout *topology.Topology, goal membership.Goal) []ident.NodeID
 func (c *changer) drawGoal(layout *topology.Topology) membership.Goal {
 	c.nameCount++
 	name, node := fmt.Sprintf("added-%d", c.nameCount), drawElement(c.generator, layout.ListMembers()...)
-	sites := slices.DeleteFunc(slices.Clone(layout.Sites), func(site topology.Site) bool { return len(site.Nodes) == 0 })
+	sites := c.listLiveSites()
 	var change topology.Change
 	switch choice := c.IntN(12); {
 	case choice == 0:
@@ -168,7 +168,7 @@ func (c *changer) startNewNode() {
 	c.faults.nodes[node] = &nodeFaults{}
 	node.Start()
 	for _, shard := range layout.Sites[layout.GetNode(node.GetID()).Site].Shards {
-		if !slices.Contains(c.shards, shard) {
+		if layout.GetGroup(shard).Source == 0 && !slices.Contains(c.shards, shard) {
 			c.shards = append(c.shards, shard)
 			c.records.unpaired = slices.Insert(c.records.unpaired, 0, c.records.addRecord("r", shard))
 		}
@@ -218,6 +218,12 @@ func (c controlledCluster) RunTransaction(request *protocol.Request) *txerror.Er
 // mergeTopology receives each topology that a node adopts, and fails if two nodes disagree on a version or an epoch.
 func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) {
 	previous := i.topology
+	if i.hasLostChange(node, adopted) {
+		if _, err := previous.MergeChanges(adopted.Changes[:i.keptVersion]); err != nil {
+			i.cluster.Failf("node %d: %v", node, err)
+		}
+		return
+	}
 	next, err := previous.MergeChanges(adopted.Changes)
 	if err != nil {
 		i.cluster.Failf("node %d: %v", node, err)
@@ -255,7 +261,12 @@ func (i *injector) mergeTopology(node ident.NodeID, adopted *topology.Topology) 
 
 // buildClusterFile returns the topology with every change and no logged descriptor.
 func (i *injector) buildClusterFile() *topology.Topology {
-	layout, err := i.topology.GetInitial().ApplyChanges(i.topology.Changes...)
+	return i.buildLayout(i.topology.GetVersion())
+}
+
+// buildLayout returns the topology with the changes up to version and no logged descriptor.
+func (i *injector) buildLayout(version int) *topology.Topology {
+	layout, err := i.topology.GetInitial().ApplyChanges(i.topology.Changes[:version]...)
 	if err != nil {
 		i.cluster.Failf("the committed changes are invalid: %v", err)
 		return i.topology
@@ -283,6 +294,24 @@ func (i *injector) recordLostQuorums(failedNodes []ident.NodeID, isPowerLoss boo
 			i.mergeTopology(node.GetID(), node.GetEngine().GetTopology())
 		}
 	}
+}
+
+// forgetLostChanges follows a forced recovery that has lost commits of the topology's shard. A change that no running member
+// has may be one of them, and another may then take its version. A removed node takes no part in a recovery.
+func (i *injector) forgetLostChanges() {
+	for _, node := range i.cluster.GetNodes() {
+		if !node.IsStopped() && !i.topology.GetNode(node.GetID()).IsRemoved {
+			i.keptVersion = max(i.keptVersion, node.GetEngine().GetTopology().GetVersion())
+		}
+	}
+	i.lossyGeneration = findLatestGeneration(i.cluster)
+	i.topology = i.buildLayout(i.keptVersion).MergeDescriptors(i.topology.FindDescriptor)
+}
+
+// hasLostChange reports that the node is in a generation before lossyGeneration, and has a change that this has lost.
+func (i *injector) hasLostChange(node ident.NodeID, adopted *topology.Topology) bool {
+	return i.lossyGeneration.IsValid() && adopted.GetVersion() > i.keptVersion &&
+		i.lossyGeneration.Supersedes(i.cluster.GetNode(node).GetDisk().GetState().Generation)
 }
 
 // disturbMembers may start faults at the members of a new descriptor.

@@ -180,6 +180,9 @@ func TestRecoveredLogNamesAGroupThatTheTopologyLacks(t *testing.T) {
 	recoverWithout(1, 2, 6, 7)
 	s.waitUntil("a lock holder", func() bool { return len(gateway.GetEngine().GetStatus().Coordinators) > 0 })
 	s.RunFor(10 * time.Second)
+	if status := gateway.GetEngine().GetStatus(); status.IsReady || !slices.Contains(status.ShardsAwaitingTopology, s.getShard(4)) {
+		t.Errorf("node 4 has IsReady=%t and ShardsAwaitingTopology=%v, expected that its shard waits", status.IsReady, status.ShardsAwaitingTopology)
+	}
 	restarted := s.GetNode(5)
 	restarted.SetClusterFile(s.topology)
 	restarted.Crash(false)

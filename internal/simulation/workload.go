@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -112,6 +113,11 @@ type workload struct {
 	lastValue                 int64
 	rushCount, undoProbeCount int
 	isStopping                bool
+	hasSplits                 bool
+	// hasCopies reports that the seed has replicated counters.
+	hasCopies bool
+	// disasterLayout is the topology at the start of the disaster, which places its counters.
+	disasterLayout *topology.Topology
 	// hasExtensionProbe reports that one is running.
 	hasExtensionProbe bool
 	// lastCommit is the timestamp of the last commit that any client received.
@@ -219,6 +225,10 @@ func (w *workload) recordOutcome(t *transaction, outcome history.Outcome, timest
 func (w *workload) checkError(t *transaction, err *txerror.Error) {
 	switch err.Code {
 	case txerror.Unavailable, txerror.OutcomeUnknown:
+		if t.IsSnapshot && w.hasSplits {
+			// The target of a split has no versions from before it.
+			return
+		}
 	case txerror.Expired:
 		if t.mayExpire || w.cluster.GetTime()-t.startTime >= protocol.DefaultTimeout || slices.ContainsFunc(t.boundedSpans, w.isSpanLong) {
 			return

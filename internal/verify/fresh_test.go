@@ -14,6 +14,15 @@ func (f *fixture) replaceQuote(name string, timestamp, slots int64, holders ...s
 	return entry
 }
 
+// addStaleQuote makes a quote omit a booking from more than its staleness ago, during clockFault unless that is empty.
+func (f *fixture) addStaleQuote(clockFault string) {
+	quote := f.replaceQuote("quote a", 50, 10, "", "")
+	quote.Query.MaxStaleness, quote.Start, quote.End = minCheckedStaleness, quote.Start+time.Second, quote.End+time.Second
+	if clockFault != "" {
+		f.entries = append(f.entries, &history.Entry{Operation: history.OperationFault, Fault: clockFault, IsClockFault: true, End: quote.Start})
+	}
+}
+
 func TestPlantedStaleQuotes(t *testing.T) {
 	checkAnomalies(t, newFreightHistory, []anomaly{
 		{"omitted booking", func(f *fixture) { f.replaceQuote("quote a", 50, 10, "", "") }, KindRealTime, `is 10, which omits the book of booking "a"`},
@@ -30,5 +39,12 @@ func TestPlantedStaleQuotes(t *testing.T) {
 			entry.Query, entry.Response.Slots, entry.Response.Balances = &history.Query{Berths: listWindows(2)}, nil, nil
 		}, "", ""},
 		{"maximum staleness", func(f *fixture) { f.replaceQuote("quote a", 50, 10, "", "").Query.MaxStaleness = time.Minute }, "", ""},
+		{"exceeded staleness", func(f *fixture) { f.addStaleQuote("") }, KindRealTime, `is 10, which omits the book of booking "a"`},
+		{"exceeded staleness after a pause", func(f *fixture) { f.addStaleQuote("pause of node-1") }, KindRealTime, "which omits"},
+		{"exceeded staleness under a delay", func(f *fixture) {
+			f.addStaleQuote("delay of node-1")
+			f.entries[len(f.entries)-1].IsClockFault = false
+		}, KindRealTime, "which omits"},
+		{"exceeded staleness under a slow clock", func(f *fixture) { f.addStaleQuote("clock-drift of node-1") }, "", ""},
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/history"
 )
@@ -36,8 +38,8 @@ type operation struct {
 	skipLocked bool
 	holdID     string
 	// reads are the results of a quote.
-	reads   []change
-	isStale bool
+	reads        []change
+	maxStaleness time.Duration
 
 	// status is empty if the operation failed or is a quote.
 	status, reason string
@@ -101,6 +103,9 @@ func (c *checker) addEntry(line int, entry *history.Entry) error {
 		}
 		if c.report.FaultCount++; entry.IsClockFault {
 			c.clockFaults = append(c.clockFaults, op.interval)
+		}
+		if kind, _, _ := strings.Cut(entry.Fault, " "); entry.IsClockFault && kind != history.FaultPause {
+			c.unmeasuredIntervals = append(c.unmeasuredIntervals, op.interval)
 		}
 		return nil
 	case history.OperationView:
@@ -211,7 +216,7 @@ func (c *checker) addQuote(op *operation, entry *history.Entry) (err error) {
 		op.reads, err = c.convertQuote(entry)
 	}
 	if err == nil && entry.Error == nil {
-		op.timestamp, op.isStale = entry.Response.Timestamp, entry.Query.MaxStaleness > 0
+		op.timestamp, op.maxStaleness = entry.Response.Timestamp, entry.Query.MaxStaleness
 	}
 	return err
 }

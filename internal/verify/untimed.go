@@ -163,7 +163,7 @@ func (c *checker) checkClientOrder() {
 		newest[key] = prefixes
 	}
 	for _, op := range c.operations {
-		if op.kind != history.OperationQuote || op.err != nil || op.isStale {
+		if op.kind != history.OperationQuote || op.err != nil || op.maxStaleness > 0 {
 			continue
 		}
 		received := answers[op.client]

@@ -1,10 +1,3 @@
-// Package verify checks a history of `fencetx bench` against the system's promises. It imports nothing
-// of the engine, the library or the freight application.
-//
-// Invariant: timestamps only propose a serial order. The checker executes the commits in that order on
-// its own model of the records and compares every answer with the model, so a wrong timestamp causes a
-// violation and cannot hide one. The probes' order comes from the data alone. docs/promises.md lists
-// the checks and their limits.
 package verify
 
 import (
@@ -106,12 +99,14 @@ type checker struct {
 	violationCounts map[Kind]int
 	header          *history.Header
 	model
-	operations      []*operation
-	probes          map[int]*probe
-	clockFaults     []interval
-	groups          map[int]*lifecycleGroup
-	wallClockFaults []history.Entry
-	feed            feed
+	operations  []*operation
+	probes      map[int]*probe
+	clockFaults []interval
+	// unmeasuredIntervals has the clock faults other than pauses, during which a node may be wrong about an age.
+	unmeasuredIntervals []interval
+	groups              map[int]*lifecycleGroup
+	wallClockFaults     []history.Entry
+	feed                feed
 	// holdsByWindow is nil until indexHolds.
 	holdsByWindow map[recordID][]*operation
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // With 6 sites, nodes 2, 3 and 4 have the replicas of site-04, and node 0 has none of them.
@@ -56,7 +57,7 @@ func TestFaultyClockAbortsNoHealthyHoldAndRecovers(t *testing.T) {
 
 			fault.repair(c)
 			c.waitForClockDoubt()
-			waitUntil(t, waitTimeout, func() error {
+			processtest.WaitUntil(t, func() error {
 				if lead := c.getFaultyClockLead(); lead > time.Second || !c.getNodeStatus(faultyIndex).IsSettled {
 					return fmt.Errorf("the faulty node is %s ahead or does not lead its groups", lead)
 				}
@@ -83,7 +84,7 @@ func (c *testCluster) getFaultyClockLead() time.Duration {
 func (c *testCluster) advanceClockInPartition() {
 	c.injectFault("cut")
 	c.injectFault("clock", "--drift-ppm", longPartitionDriftPPM)
-	waitUntil(c.t, waitTimeout, func() error {
+	processtest.WaitUntil(c.t, func() error {
 		if lead := c.getFaultyClockLead(); lead < longPartitionClockLead {
 			return fmt.Errorf("the fence clock is %s ahead; expected %s", lead, longPartitionClockLead)
 		}
@@ -102,7 +103,7 @@ func (c *testCluster) resetFaultyClock() {
 // waitForClockDoubt blocks until `status` lists exactly expectedNames.
 func (c *testCluster) waitForClockDoubt(expectedNames ...string) {
 	c.t.Helper()
-	waitUntil(c.t, waitTimeout, func() error {
+	processtest.WaitUntil(c.t, func() error {
 		if names := c.getStatusAsJSON(healthyIndex).ClockDoubtNodes; !slices.Equal(names, expectedNames) {
 			return fmt.Errorf("nodes with clock doubt are %q; expected %q", names, expectedNames)
 		}

@@ -19,13 +19,14 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // waitForStatusText blocks until `status`, asked through the node at index, prints expected.
 func (c *testCluster) waitForStatusText(index int, expected string) {
 	c.t.Helper()
-	waitUntil(c.t, waitTimeout, func() error {
-		output, err := newCommand(c.t, newWaitContext(c.t), "status", "--url", c.Nodes[index].URL).CombinedOutput()
+	processtest.WaitUntil(c.t, func() error {
+		output, err := newCommand(c.t, processtest.NewWaitContext(c.t), "status", "--url", c.Nodes[index].URL).CombinedOutput()
 		if err != nil || !strings.Contains(string(output), expected) {
 			return errors.Join(fmt.Errorf("expected %q in:\n%s", expected, output), err)
 		}
@@ -37,7 +38,7 @@ func (c *testCluster) getStatusAsJSON(index int) *adminv1.ClusterStatus {
 	c.t.Helper()
 	stdout, _ := runCommand(c.t, 0, "status", "--json", "--url", c.Nodes[index].URL)
 	status := &adminv1.ClusterStatus{}
-	checkNoError(c.t, protojson.Unmarshal([]byte(stdout), status))
+	processtest.RequireNoError(c.t, protojson.Unmarshal([]byte(stdout), status))
 	return status
 }
 
@@ -46,21 +47,21 @@ func TestStatusAnswersWithAndWithoutAQuorum(t *testing.T) {
 	c := startCluster(t, devcluster.Options{SiteCount: 3})
 	url := c.Nodes[0].URL
 	stdout, _ := runCommand(t, 0, "status", "--url", url)
-	checkContains(t, stdout, c.Config.ID, "3 of 3 reachable", "hybrid, deadline 3s, skew bound 2s", c.Nodes[2].URL)
+	processtest.CheckContains(t, stdout, c.Config.ID, "3 of 3 reachable", "hybrid, deadline 3s, skew bound 2s", c.Nodes[2].URL)
 	if status := c.getStatusAsJSON(0); len(status.Nodes) != 3 || int(status.Nodes[1].Process.Pid) != c.GetNodes()[1].PID || status.Counters.Commits == 0 {
 		t.Errorf("unexpected status %v", status)
 	}
 	_, stderr := runCommand(t, cli.ExitFailure, "fault", "--url", url, "clock", "--step", "4s")
-	checkContains(t, stderr, "enable-fault-injection")
+	processtest.CheckContains(t, stderr, "enable-fault-injection")
 	stdout, _ = runCommand(t, 0, "node", "--validate", "--config", c.Nodes[0].ConfigPath)
-	checkContains(t, stdout, "is valid: node site-01-node-1")
+	processtest.CheckContains(t, stdout, "is valid: node site-01-node-1")
 
 	c.killNodes(1)
-	checkNoError(t, c.Signal(2, syscall.SIGSTOP))
+	processtest.RequireNoError(t, c.Signal(2, syscall.SIGSTOP))
 	stdout, _ = runCommand(t, cli.ExitFailure, "status", "--check", "--url", url)
-	checkContains(t, stdout, "degraded", "1 of 3 reachable", "site-02, site-03", "Without a leader", "unreachable  unknown")
+	processtest.CheckContains(t, stdout, "degraded", "1 of 3 reachable", "site-02, site-03", "Without a leader", "unreachable  unknown")
 	stdout, stderr = runCommand(t, cli.ExitUnreachable, "status", "--json", "--url", c.Nodes[1].URL)
-	checkContains(t, stderr, `"code":"unavailable"`, c.Nodes[1].URL)
+	processtest.CheckContains(t, stderr, `"code":"unavailable"`, c.Nodes[1].URL)
 	if stdout != "" {
 		t.Errorf("stdout after an error = %q; expected none", stdout)
 	}
@@ -73,7 +74,7 @@ func TestClockFaultsAppearInStatusAndLoseNoBooking(t *testing.T) {
 	bookings := c.startLoad()
 	runCommand(t, 0, "fault", "--url", c.Nodes[1].URL, "clock", "--step", "-4s", "--monotonic-step", "4s")
 	runCommand(t, 0, "fault", "--url", c.Nodes[1].URL, "delay", "5ms", "site-01")
-	waitUntil(t, waitTimeout, func() error {
+	processtest.WaitUntil(t, func() error {
 		if skew := c.getNodeStatus(1).ClockSkew.AsDuration(); skew > -3*time.Second {
 			return fmt.Errorf("clock skew is %s; expected about -4s", skew)
 		}
@@ -81,7 +82,7 @@ func TestClockFaultsAppearInStatusAndLoseNoBooking(t *testing.T) {
 	})
 	bookings.waitForProgress()
 	runCommand(t, 0, "fault", "--url", c.Nodes[2].URL, "clock", "--drift-ppm", "1000000")
-	waitUntil(t, waitTimeout, func() error {
+	processtest.WaitUntil(t, func() error {
 		if names := c.getStatusAsJSON(0).ClockDoubtNodes; !strings.Contains(strings.Join(names, " "), c.Nodes[2].Name) {
 			return fmt.Errorf("nodes with clock doubt are %q; expected %s", names, c.Nodes[2].Name)
 		}
@@ -96,7 +97,7 @@ func TestStatusNamesCutLinkAndSlowNode(t *testing.T) {
 	c := startAdaptiveCluster(t, devcluster.Options{SiteCount: 3, EnableFaults: true})
 	node := c.Nodes[1]
 	waitForLine := func(expected string) {
-		waitUntil(t, waitTimeout, func() error {
+		processtest.WaitUntil(t, func() error {
 			if stdout, _ := runCommand(t, 0, "status", "--url", node.URL); !strings.Contains(stdout, node.Name+": "+expected) {
 				return fmt.Errorf("the status lacks %q:\n%s", expected, stdout)
 			}
@@ -122,26 +123,27 @@ func startDev(t *testing.T, directory string, arguments ...string) *devProcess {
 	t.Helper()
 	dev := &devProcess{outputPath: filepath.Join(t.TempDir(), "output")}
 	output, err := os.Create(dev.outputPath)
-	checkNoError(t, err)
-	dev.command = newCommand(t, t.Context(), append([]string{"dev", "--data-dir", directory, "--base-port", "0", "--tuning", "fixed-placement=true"}, arguments...)...)
+	processtest.RequireNoError(t, err)
+	dev.command = newCommand(t, t.Context(),
+		append([]string{"dev", "--data-dir", directory, "--base-port", "0", "--tuning", "fixed-placement=true"}, arguments...)...)
 	dev.command.Stdout, dev.command.Stderr = output, output
 	dev.command.Cancel = func() error { return dev.command.Process.Signal(syscall.SIGTERM) }
-	checkNoError(t, errors.Join(dev.command.Start(), output.Close()))
+	processtest.RequireNoError(t, errors.Join(dev.command.Start(), output.Close()))
 	t.Cleanup(func() {
 		_ = dev.command.Wait() // The end of t.Context has stopped it, unless the test did.
 		printLogsAfterFailure(t, directory)
 	})
 	dev.waitForOutput(t, "Press Ctrl-C")
 	var manifest devcluster.Manifest
-	checkNoError(t, json.Unmarshal([]byte(readFile(t, filepath.Join(directory, "cluster.json"))), &manifest))
+	processtest.RequireNoError(t, json.Unmarshal([]byte(processtest.ReadFile(t, filepath.Join(directory, "cluster.json"))), &manifest))
 	dev.nodes = manifest.Nodes
 	return dev
 }
 
 func (d *devProcess) waitForOutput(t *testing.T, expected string) {
 	t.Helper()
-	waitUntil(t, waitTimeout, func() error {
-		if output := readFile(t, d.outputPath); !strings.Contains(output, expected) {
+	processtest.WaitUntil(t, func() error {
+		if output := processtest.ReadFile(t, d.outputPath); !strings.Contains(output, expected) {
 			return fmt.Errorf("expected %q in:\n%s", expected, output)
 		}
 		return nil
@@ -151,8 +153,8 @@ func (d *devProcess) waitForOutput(t *testing.T, expected string) {
 // stopWithSignal checks that signal ends `dev` with exit code 0, after all of its nodes.
 func (d *devProcess) stopWithSignal(t *testing.T, signal os.Signal) {
 	t.Helper()
-	checkNoError(t, d.command.Process.Signal(signal))
-	checkNoError(t, d.command.Wait())
+	processtest.RequireNoError(t, d.command.Process.Signal(signal))
+	processtest.RequireNoError(t, d.command.Wait())
 	for _, node := range d.nodes {
 		if err := syscall.Kill(node.PID, 0); !errors.Is(err, syscall.ESRCH) {
 			t.Errorf("process %d of node %s exists after dev has ended", node.PID, node.Name)
@@ -175,7 +177,7 @@ func callReadyNode(t *testing.T, url, method string, request object) response {
 		return callUntilAnswered(t, url, method, request)
 	}
 	result, err := callMethod(url, method, request)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	return result
 }
 
@@ -183,22 +185,23 @@ func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	dev := startDev(t, directory, "--sites", "3", "--rtt", "2ms", "--empty")
-	checkContains(t, readFile(t, filepath.Join(directory, "cluster.json")), `"nodes"`, `"name"`, `"site": "site-03"`, `"pid"`, `"url"`, `"data_dir"`, `"config"`)
-	checkContains(t, readFile(t, dev.outputPath), "3 sites, 3 nodes", dev.nodes[0].URL, "persists")
+	processtest.CheckContains(t, processtest.ReadFile(t, filepath.Join(directory, "cluster.json")), `"nodes"`,
+		`"name"`, `"site": "site-03"`, `"pid"`, `"url"`, `"data_dir"`, `"config"`)
+	processtest.CheckContains(t, processtest.ReadFile(t, dev.outputPath), "3 sites, 3 nodes", dev.nodes[0].URL, "persists")
 	loadInventory(t, dev.nodes[0].URL, []string{"site-01", "site-02"})
 	item := booking{id: "bk-1", voyage: "ample", sites: []string{"site-01", "site-02"}}
 	if result := callReadyNode(t, dev.nodes[2].URL, "Book", item.newRequest()); result.Status != statusCommitted {
 		t.Fatalf("status = %q; expected %s", result.Status, statusCommitted)
 	}
 	_, stderr := runCommand(t, cli.ExitFailure, "dev", "--data-dir", directory, "--base-port", "0")
-	checkContains(t, stderr, "in use by another cluster")
-	checkNoError(t, syscall.Kill(dev.nodes[1].PID, syscall.SIGKILL))
+	processtest.CheckContains(t, stderr, "in use by another cluster")
+	processtest.RequireNoError(t, syscall.Kill(dev.nodes[1].PID, syscall.SIGKILL))
 	dev.waitForOutput(t, "node --config "+dev.nodes[1].ConfigPath)
-	checkNoError(t, syscall.Kill(dev.nodes[2].PID, syscall.SIGSTOP))
+	processtest.RequireNoError(t, syscall.Kill(dev.nodes[2].PID, syscall.SIGSTOP))
 	dev.stopWithSignal(t, syscall.SIGTERM)
 
 	_, stderr = runCommand(t, cli.ExitUsage, "dev", "--data-dir", directory, "--base-port", "0", "--sites", "4")
-	checkContains(t, stderr, "site count 3, which cannot change to 4")
+	processtest.CheckContains(t, stderr, "site count 3, which cannot change to 4")
 	dev = startDev(t, directory, "--empty")
 	if result := callReadyNode(t, dev.nodes[1].URL, "GetBooking", object{"bookingId": item.id}); result.Status != statusCommitted {
 		t.Errorf("status after the restart = %q; expected %s", result.Status, statusCommitted)
@@ -209,7 +212,7 @@ func TestDevKeepsItsDataAndStopsEveryNode(t *testing.T) {
 func TestDemoAndFreightCommandsWorkOnTheSampleInventory(t *testing.T) {
 	t.Parallel()
 	dev := startDev(t, t.TempDir(), "--sites", "3", "--nodes-per-site", "2", "--orphan-elimination", "eager", "--demo")
-	checkContains(t, readFile(t, dev.outputPath), "3 sites, 6 nodes, eager", "booking demo-1: committed", "held by booking demo-1")
+	processtest.CheckContains(t, processtest.ReadFile(t, dev.outputPath), "3 sites, 6 nodes, eager", "booking demo-1: committed", "held by booking demo-1")
 	for _, step := range []struct {
 		arguments    string
 		expectedCode int
@@ -224,6 +227,6 @@ func TestDemoAndFreightCommandsWorkOnTheSampleInventory(t *testing.T) {
 		{"quote --voyage site-01:V3", 0, "10000 free slots"},
 	} {
 		stdout, stderr := runCommand(t, step.expectedCode, append(strings.Fields(step.arguments), "--url", dev.nodes[3].URL)...)
-		checkContains(t, stdout+stderr, step.expected)
+		processtest.CheckContains(t, stdout+stderr, step.expected)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // findShardReplica returns the replica that the node at index has of the shard of the node at homeIndex.
@@ -30,7 +31,7 @@ func (c *testCluster) findShardReplica(index, homeIndex int) *adminv1.ReplicaSta
 func (c *testCluster) waitForDigests() {
 	for homeIndex := range c.Nodes {
 		lastIndex := c.findShardReplica(homeIndex, homeIndex).LastIndex
-		defer waitUntil(c.t, waitTimeout, func() error {
+		defer processtest.WaitUntil(c.t, func() error {
 			for index := range c.Nodes {
 				if replica := c.findShardReplica(index, homeIndex); replica.VerifiedIndex < lastIndex {
 					return fmt.Errorf("node %d has %v; expected a verified index of %d", index, replica, lastIndex)
@@ -46,9 +47,9 @@ func flipBits(t *testing.T, paths []string) {
 	t.Helper()
 	fileCount := 0
 	for _, path := range paths {
-		if content := []byte(readFile(t, path)); len(content) > 0 {
+		if content := []byte(processtest.ReadFile(t, path)); len(content) > 0 {
 			content[len(content)/2] ^= 1
-			checkNoError(t, os.WriteFile(path, content, 0o600))
+			processtest.RequireNoError(t, os.WriteFile(path, content, 0o600))
 			fileCount++
 		}
 	}
@@ -62,7 +63,7 @@ func flipBits(t *testing.T, paths []string) {
 func (c *testCluster) listTables(index int, prefix string) []string {
 	c.t.Helper()
 	return slices.DeleteFunc(c.listStoreFiles(index, "*.sst"), func(path string) bool {
-		return !hasKeyWithPrefix(c.t, []byte(readFile(c.t, path)), []byte(prefix))
+		return !hasKeyWithPrefix(c.t, []byte(processtest.ReadFile(c.t, path)), []byte(prefix))
 	})
 }
 
@@ -74,18 +75,18 @@ func hasKeyWithPrefix(t *testing.T, table, prefix []byte) bool {
 		return false
 	}
 	pairs, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	pair := pairs.SeekGE(prefix, 0)
 	hasKey := pair != nil && bytes.HasPrefix(pair.K.UserKey, prefix)
 	deletions, err := reader.NewRawRangeDelIter(t.Context(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	if deletions != nil {
 		span, err := deletions.SeekGE(prefix)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		hasKey = hasKey || span != nil && bytes.HasPrefix(span.Start, prefix)
 		deletions.Close()
 	}
-	checkNoError(t, errors.Join(pairs.Close(), reader.Close()))
+	processtest.RequireNoError(t, errors.Join(pairs.Close(), reader.Close()))
 	return hasKey
 }
 
@@ -125,15 +126,15 @@ func TestGroupWithoutAnIntactReplicaWaitsForTheOperator(t *testing.T) {
 	c.killNodes(0, 1, 2)
 	for index := range c.Nodes {
 		flipBits(t, c.listTables(index, prefix))
-		checkNoError(t, c.Restart(index))
+		processtest.RequireNoError(t, c.Restart(index))
 	}
-	waitUntil(t, waitTimeout, func() error { return newCommand(t, t.Context(), "status", "--url", url).Run() })
+	processtest.WaitUntil(t, func() error { return newCommand(t, t.Context(), "status", "--url", url).Run() })
 	c.waitForStatusText(0, "site-02/shard-1 on "+c.Nodes[2].Name+" is damaged")
 	callUntilAnswered(t, url, "Quote", object{"voyages": []object{{"site": "site-03", "voyage": "ample"}}})
 	runCommand(t, 1, "status", "--check", "--url", url)
 
 	stdout, _ := runCommand(t, 0, "recover", "--accept-loss", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "records of any age")
+	processtest.CheckContains(t, stdout, "site-02/shard-1", "continues in generation", "records of any age")
 	c.waitForStatusText(0, "has set aside a replica of site-02/shard-1")
 	c.discardData(0, 1, 2)
 	c.discardGaps(0)

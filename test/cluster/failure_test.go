@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // cleanupBound is the default deadline plus the default skew bound.
@@ -67,9 +68,9 @@ func TestPausedNodeLosesNoBooking(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 3})
 	bookings := c.startLoad()
-	checkNoError(t, c.Signal(0, syscall.SIGSTOP))
+	processtest.RequireNoError(t, c.Signal(0, syscall.SIGSTOP))
 	c.waitForFailover(1, "site-01/shard-1")
-	checkNoError(t, c.Signal(0, syscall.SIGCONT))
+	processtest.RequireNoError(t, c.Signal(0, syscall.SIGCONT))
 	bookings.waitForProgress()
 	bookings.checkBookings(0)
 }
@@ -97,7 +98,7 @@ func TestInjectedFaultsMoveLeadershipAndLoseNoBooking(t *testing.T) {
 // waitForFailover blocks until the node at index knows a leader of group other than the first node.
 func (c *testCluster) waitForFailover(index int, group string) {
 	c.t.Helper()
-	waitUntil(c.t, waitTimeout, func() error {
+	processtest.WaitUntil(c.t, func() error {
 		replicas := c.getNodeStatus(index).Replicas
 		for _, replica := range replicas {
 			if replica.Group == group && replica.Leader != "" && replica.Leader != c.Nodes[0].Name {
@@ -113,10 +114,10 @@ func TestRollingRestartLosesNoBooking(t *testing.T) {
 	c := startCluster(t, devcluster.Options{SiteCount: 3})
 	bookings := c.startLoad()
 	for index, node := range c.Nodes {
-		if exitCode, err := c.Drain(newWaitContext(t), index); exitCode != 0 || err != nil {
+		if exitCode, err := c.Drain(processtest.NewWaitContext(t), index); exitCode != 0 || err != nil {
 			t.Fatalf("exit code after SIGTERM = %d, %v; expected 0", exitCode, err)
 		}
-		checkContains(t, readFile(t, node.LogPath), "msg=draining")
+		processtest.CheckContains(t, processtest.ReadFile(t, node.LogPath), "msg=draining")
 		c.restartNodes(index)
 		bookings.waitForProgress()
 	}
@@ -140,7 +141,7 @@ func TestDeadCoordinatorsLocksGoWithinTheBound(t *testing.T) {
 				}
 			}
 			// On a slow machine, the first holds may expire before the last ones open.
-			waitUntil(t, waitTimeout, func() error {
+			processtest.WaitUntil(t, func() error {
 				runConcurrently(holdCount, openHold)
 				if count := c.countLockHolders(shardIndex); count < holdCount {
 					return fmt.Errorf("the shard has %d lock holders; expected %d", count, holdCount)
@@ -168,7 +169,7 @@ func TestDeadCoordinatorsLocksGoWithinTheBound(t *testing.T) {
 func (c *testCluster) checkReleaseWithinBound(index int) {
 	c.t.Helper()
 	start, startTime := time.Now(), c.getNodeStatus(index).FenceTime
-	waitUntil(c.t, waitTimeout, func() error {
+	processtest.WaitUntil(c.t, func() error {
 		elapsed := testmode.SelectValue(time.Since(start), time.Duration(c.getNodeStatus(index).FenceTime-startTime))
 		count := c.countLockHolders(index)
 		if count == 0 {
@@ -194,7 +195,7 @@ func TestWipedNodesRejoin(t *testing.T) {
 	bookings := c.startLoad()
 	// After every node has been wiped in turn, all data has passed through a catch-up.
 	for index := range c.Nodes {
-		checkNoError(t, c.Wipe(index))
+		processtest.RequireNoError(t, c.Wipe(index))
 		bookings.waitForProgress()
 		c.restartNodes(index)
 	}
@@ -207,17 +208,17 @@ func TestRolledBackNodeRejoinsAndFormsNoStaleQuorum(t *testing.T) {
 	bookings := c.startLoad()
 	dataDirectory, backup := c.Nodes[1].DataDirectory, filepath.Join(t.TempDir(), "backup")
 	c.killNodes(1)
-	checkNoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
+	processtest.RequireNoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
 	c.restartNodes(1)
 
 	// Only nodes 0 and 1 hold the next bookings. Then node 1 loses them, and node 0 is down.
 	c.killNodes(2)
 	bookings.waitForProgress()
 	c.killNodes(0)
-	checkNoError(t, c.Wipe(1))
-	checkNoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
-	checkNoError(t, c.Restart(1))
-	checkNoError(t, c.Restart(2))
+	processtest.RequireNoError(t, c.Wipe(1))
+	processtest.RequireNoError(t, os.CopyFS(dataDirectory, os.DirFS(backup)))
+	processtest.RequireNoError(t, c.Restart(1))
+	processtest.RequireNoError(t, c.Restart(2))
 	c.waitForStatusText(1, "site-02/shard-1 on site-02-node-1: waiting for site-01-node-1\n")
 	acknowledgedCount := bookings.getAcknowledgedCount()
 	// This is several election timeouts.
@@ -236,7 +237,7 @@ func TestRecoverEndsTheWaitForADeadMember(t *testing.T) {
 	c := startCluster(t, devcluster.Options{SiteCount: 3})
 	bookings := c.startLoad()
 	c.killNodes(0, 1)
-	checkNoError(t, c.Restart(1))
+	processtest.RequireNoError(t, c.Restart(1))
 	c.waitForStatusText(2, "site-02/shard-1 on site-02-node-1: waiting for site-01-node-1\n")
 	c.waitForStatusText(2, "--apply` continues the waiting groups, and loses no commit")
 	runCommand(t, 0, "recover", "--lost", c.Nodes[0].Name, "--apply", "--url", c.Nodes[1].URL)

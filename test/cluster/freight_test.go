@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // Every site has the voyages "ample" and "scarce", the account "C1" and the berth "B1".
@@ -46,7 +48,8 @@ func (b booking) newRequest() object {
 	if b.window != 0 {
 		berths = append(berths, object{"choices": []object{{"site": b.sites[0], "berth": "B1", "window": b.window}}})
 	}
-	return object{"booking": object{"id": b.id, "slots": slots, "berths": berths, "payment": object{"site": b.sites[0], "account": "C1", "amount": bookingPrice}}}
+	return object{"booking": object{"id": b.id, "slots": slots, "berths": berths,
+		"payment": object{"site": b.sites[0], "account": "C1", "amount": bookingPrice}}}
 }
 
 type quantity struct {
@@ -83,7 +86,7 @@ func callMethod(url, method string, request object) (result response, err error)
 // callUntilAnswered repeats a call while it fails, except with not_found, which is an answer. Any goroutine may call it.
 func callUntilAnswered(t *testing.T, url, method string, request object) response {
 	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
+	deadline := time.Now().Add(processtest.WaitTimeout)
 	for {
 		result, err := callMethod(url, method, request)
 		if err == nil {
@@ -93,7 +96,7 @@ func callUntilAnswered(t *testing.T, url, method string, request object) respons
 			t.Errorf("%v: %v", request, err)
 			return result
 		}
-		time.Sleep(pollInterval)
+		time.Sleep(processtest.PollInterval)
 	}
 }
 
@@ -115,10 +118,11 @@ func loadInventory(t *testing.T, url string, sites []string) {
 	t.Helper()
 	content := []byte("kind,site,id,quantity\n")
 	for _, site := range sites {
-		content = fmt.Appendf(content, "voyage,%[1]s,ample,%[2]d\nvoyage,%[1]s,scarce,%[3]d\naccount,%[1]s,C1,%[2]d\nberth,%[1]s,B1,\n", site, initialQuantity, scarceQuantity)
+		content = fmt.Appendf(content, "voyage,%[1]s,ample,%[2]d\nvoyage,%[1]s,scarce,%[3]d\naccount,%[1]s,C1,%[2]d\nberth,%[1]s,B1,\n",
+			site, initialQuantity, scarceQuantity)
 	}
 	path := filepath.Join(t.TempDir(), "inventory.csv")
-	checkNoError(t, os.WriteFile(path, content, 0o644))
+	processtest.RequireNoError(t, os.WriteFile(path, content, 0o644))
 	runCommand(t, 0, "load", "--url", url, path)
 }
 
@@ -164,7 +168,7 @@ func (c *testCluster) startLoad() *load {
 			for sequence := 0; !l.isStopping.Load(); sequence++ {
 				l.sendBooking(fmt.Sprintf("bk-%d-%d", worker, sequence))
 				// The pause bounds the rate, and with it the time that the final check takes.
-				time.Sleep(pollInterval)
+				time.Sleep(processtest.PollInterval)
 			}
 		})
 	}
@@ -200,7 +204,7 @@ func (l *load) getAcknowledgedCount() int {
 func (l *load) waitForProgress() {
 	l.cluster.t.Helper()
 	target := l.getAcknowledgedCount() + 100
-	waitUntil(l.cluster.t, waitTimeout, func() error {
+	processtest.WaitUntil(l.cluster.t, func() error {
 		if count := l.getAcknowledgedCount(); count < target {
 			return fmt.Errorf("%d bookings are acknowledged; expected %d", count, target)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // The groups of site-02 lose all their disks. One transaction has committed there and at site-05. Another, of that
@@ -23,24 +24,24 @@ import (
 func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 5, Deadline: longDeadline})
-	url, ctx, path := c.Nodes[4].URL, newWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
+	url, ctx, path := c.Nodes[4].URL, processtest.NewWaitContext(t), filepath.Join(t.TempDir(), "gaps.jsonl")
 	c.repeatCommand("discard", "--gaps", "--url", url)
 	beginWrite := func(index int, name string, sites ...string) *fencetx.Session {
 		session, err := c.dialNode(index).Begin(ctx)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		for _, site := range sites {
-			checkNoError(t, session.PutCounter(ctx, fencetx.Key{Site: site, Name: name}, 7))
+			processtest.RequireNoError(t, session.PutCounter(ctx, fencetx.Key{Site: site, Name: name}, 7))
 		}
 		return session
 	}
 	timestamp, err := beginWrite(4, "example/partial", "site-02", "site-05").Commit(ctx)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	undecided := beginWrite(1, "example/undecided", "site-03", "site-05")
 	c.killNodes(2, 3)
 	commitContext, cancelCommit := context.WithCancel(ctx)
 	var commit sync.WaitGroup
 	commit.Go(func() { _, _ = undecided.Commit(commitContext) }) // The coordinator is lost before it can answer.
-	waitUntil(t, waitTimeout, func() error {
+	processtest.WaitUntil(t, func() error {
 		locks, _ := runCommand(t, 0, "locks", "site-05", "example/undecided", "--json", "--url", url)
 		if !strings.Contains(locks, `"prepared"`) {
 			return fmt.Errorf("the write is not prepared: %s", locks)
@@ -49,11 +50,11 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 	})
 	// This commit follows the vote in the log of site-05.
 	_, err = beginWrite(4, "example/later", "site-05").Commit(ctx)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	c.killNodes(0, 1)
 	cancelCommit()
 	commit.Wait()
-	checkNoError(t, c.Restart(3))
+	processtest.RequireNoError(t, c.Restart(3))
 	c.wipeNodes(0, 1, 2)
 	const emptyGroups = "site-02/shard-1,site-02/coordinator-1"
 	c.waitForStatusText(4, "`fencetx recover --accept-loss --accept-empty "+emptyGroups)
@@ -62,9 +63,9 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 
 	c.killNodes(0, 1, 2, 3, 4)
 	c.restartNodes(0, 1, 2, 3, 4)
-	waitUntil(t, waitTimeout, func() error { return c.checkReportedGap(int64(timestamp)) })
+	processtest.WaitUntil(t, func() error { return c.checkReportedGap(int64(timestamp)) })
 	runCommand(t, 1, "status", "--check", "--url", url)
-	waitUntil(t, waitTimeout, func() error {
+	processtest.WaitUntil(t, func() error {
 		output, err := newCommand(t, ctx, "discard", "--gaps", "--url", url).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), "nothing was deleted") {
 			return fmt.Errorf("discard without --accept-loss has the error %v and the output %s", err, output)
@@ -99,11 +100,11 @@ func (c *testCluster) checkReportedGap(timestamp int64) error {
 func checkExportedGaps(t *testing.T, path string) {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	var hasGap, hasWrite bool
 	for line := range strings.Lines(string(content)) {
 		item := &adminv1.ExportedItem{}
-		checkNoError(t, protojson.Unmarshal([]byte(line), item))
+		processtest.RequireNoError(t, protojson.Unmarshal([]byte(line), item))
 		hasGap = hasGap || item.Group == "site-05/shard-1" && slices.Contains(item.Gap.GetCauses(), "aborted_intents")
 		hasWrite = hasWrite || item.Key.GetName() == "example/undecided" && item.GetCounter() == 7
 	}
@@ -115,8 +116,8 @@ func checkExportedGaps(t *testing.T, path string) {
 // repeatCommand runs a command until it succeeds. Those on gaps fail while a shard searches for some or changes its leader.
 func (c *testCluster) repeatCommand(arguments ...string) {
 	c.t.Helper()
-	waitUntil(c.t, waitTimeout, func() error {
-		if output, err := newCommand(c.t, newWaitContext(c.t), arguments...).CombinedOutput(); err != nil {
+	processtest.WaitUntil(c.t, func() error {
+		if output, err := newCommand(c.t, processtest.NewWaitContext(c.t), arguments...).CombinedOutput(); err != nil {
 			return fmt.Errorf("fencetx %q: %w: %s", arguments, err, output)
 		}
 		return nil

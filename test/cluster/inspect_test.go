@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // longDeadline keeps a hold open without renewals.
@@ -39,7 +40,7 @@ func (c *testCluster) holdBerth(index int) string {
 		c.t.Fatalf("status is %s; expected %s", status, statusHeld)
 	}
 	var locks adminv1.GetLocksResponse
-	checkNoError(c.t, protojson.Unmarshal([]byte(c.runOperatorCommand(0, "locks", "--berth", "site-02:B1:480", "--json")), &locks))
+	processtest.RequireNoError(c.t, protojson.Unmarshal([]byte(c.runOperatorCommand(0, "locks", "--berth", "site-02:B1:480", "--json")), &locks))
 	if len(locks.Records) != 1 {
 		c.t.Fatalf("locks are %v; expected one record", &locks)
 	}
@@ -49,10 +50,10 @@ func (c *testCluster) holdBerth(index int) string {
 func readPage(t *testing.T, url string) string {
 	t.Helper()
 	reply, err := httpClient.Get(url)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	defer func() { _ = reply.Body.Close() }()
 	body, err := io.ReadAll(reply.Body)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	return string(body)
 }
 
@@ -60,33 +61,35 @@ func TestOperatorFindsAndAbortsTheHolderOfABerth(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{SiteCount: 3, Deadline: longDeadline, Tuning: devcluster.StableLeaderTuning})
 	id := c.holdBerth(2)
-	checkContains(t, c.runOperatorCommand(0, "locks", "--berth", "site-02:B1"), "w/B1/480 at site-02", id, "exclusive", `set to "night-1"`, "transactions abort "+id)
-	checkContains(t, c.runOperatorCommand(0, "locks", "--voyage", "site-01:ample"), id, "escrow", "add -1")
-	checkContains(t, c.runOperatorCommand(0, "locks", "--account", "site-02:C1"), id, "add -7")
-	checkContains(t, c.runOperatorCommand(0, "locks", "--booking", "night-1"), "k/night-1 (global)", id)
-	checkContains(t, c.runOperatorCommand(0, "locks", "--prefix", "site-02", ""), "w/B1/480", "v/ample", "a/C1")
-	checkContains(t, c.runOperatorCommand(0, "locks", "site-02", "w/B1/481"), "is not locked")
-	checkContains(t, c.runOperatorCommand(0, "transactions"), id, "interactive", "site-03/coordinator-1")
-	checkContains(t, c.runOperatorCommand(0, "transactions", "--orphans"), "No transactions")
-	checkContains(t, c.runOperatorCommand(0, "transactions", "show", id), "Renewal due", "running on site-03-node-1, quiesce in", "└─ /0", "holds exclusive lock on w/B1/480", "site-01/shard-1")
-	checkContains(t, readPage(t, c.Nodes[2].URL+"/metrics"), "\nfencetx_transaction_open 1\n")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "locks", "--berth", "site-02:B1"), "w/B1/480 at site-02",
+		id, "exclusive", `set to "night-1"`, "transactions abort "+id)
+	processtest.CheckContains(t, c.runOperatorCommand(0, "locks", "--voyage", "site-01:ample"), id, "escrow", "add -1")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "locks", "--account", "site-02:C1"), id, "add -7")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "locks", "--booking", "night-1"), "k/night-1 (global)", id)
+	processtest.CheckContains(t, c.runOperatorCommand(0, "locks", "--prefix", "site-02", ""), "w/B1/480", "v/ample", "a/C1")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "locks", "site-02", "w/B1/481"), "is not locked")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "transactions"), id, "interactive", "site-03/coordinator-1")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "transactions", "--orphans"), "No transactions")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "transactions", "show", id), "Renewal due",
+		"running on site-03-node-1, quiesce in", "└─ /0", "holds exclusive lock on w/B1/480", "site-01/shard-1")
+	processtest.CheckContains(t, readPage(t, c.Nodes[2].URL+"/metrics"), "\nfencetx_transaction_open 1\n")
 
-	checkContains(t, c.runOperatorCommand(0, "transactions", "abort", id), "Aborted transaction "+id)
+	processtest.CheckContains(t, c.runOperatorCommand(0, "transactions", "abort", id), "Aborted transaction "+id)
 	successor := booking{id: "night-2", voyage: "ample", sites: []string{"site-02"}, window: 480}
 	if status := callUntilAnswered(t, c.Nodes[0].URL, "Book", successor.newRequest()).Status; status != statusCommitted {
 		t.Errorf("status of the next booking is %s; expected %s", status, statusCommitted)
 	}
-	waitUntil(t, waitTimeout, func() error {
+	processtest.WaitUntil(t, func() error {
 		left, err := admin.NewClient(c.Nodes[0].URL).GetTransaction(t.Context(), &adminv1.GetTransactionRequest{Id: id})
 		if err == nil && (left.Root != nil || len(left.Holders) > 0) {
 			err = fmt.Errorf("the aborted transaction still has %v", left)
 		}
 		return err
 	})
-	checkContains(t, c.runOperatorCommand(1, "transactions", "abort", id), "is not open")
-	checkContains(t, c.runOperatorCommand(1, "transactions", "show", id), "no activity and no lock")
-	checkContains(t, readPage(t, c.Nodes[2].URL+"/metrics"), `fencetx_transaction_aborts_total{code="aborted"} 1`)
-	checkContains(t, readFile(t, c.Nodes[2].LogPath), `msg="an operator aborted a transaction"`, id)
+	processtest.CheckContains(t, c.runOperatorCommand(1, "transactions", "abort", id), "is not open")
+	processtest.CheckContains(t, c.runOperatorCommand(1, "transactions", "show", id), "no activity and no lock")
+	processtest.CheckContains(t, readPage(t, c.Nodes[2].URL+"/metrics"), `fencetx_transaction_aborts_total{code="aborted"} 1`)
+	processtest.CheckContains(t, processtest.ReadFile(t, c.Nodes[2].LogPath), `msg="an operator aborted a transaction"`, id)
 
 	for expected, arguments := range map[string][]string{
 		"COORDINATOR.TERM.SEQUENCE":   {"transactions", "show", "night-1"},
@@ -97,11 +100,11 @@ func TestOperatorFindsAndAbortsTheHolderOfABerth(t *testing.T) {
 		"SITE:ID:NUMBER":              {"locks", "--berth", "site-02:B1:noon"},
 		"exactly one record":          {"locks", "--voyage", "site-01:V1", "site-01", "a/C1"},
 	} {
-		checkContains(t, c.runOperatorCommand(2, arguments...), expected)
+		processtest.CheckContains(t, c.runOperatorCommand(2, arguments...), expected)
 	}
 	_, err := admin.NewClient(c.Nodes[0].URL).AbortTransaction(t.Context(),
 		&adminv1.AbortTransactionRequest{Id: id, Target: &adminv1.Target{ClusterId: "other", Node: c.Nodes[0].Name}})
-	checkContains(t, fmt.Sprint(err), `of cluster "other"`)
+	processtest.CheckContains(t, fmt.Sprint(err), `of cluster "other"`)
 }
 
 func TestOrphanOfAnUnreachableCoordinatorIsShownWithoutItsRoot(t *testing.T) {
@@ -110,10 +113,10 @@ func TestOrphanOfAnUnreachableCoordinatorIsShownWithoutItsRoot(t *testing.T) {
 	c := startCluster(t, devcluster.Options{SiteCount: 5, Deadline: longDeadline, Tuning: devcluster.StableLeaderTuning})
 	id := c.holdBerth(4)
 	c.killNodes(3, 4)
-	checkContains(t, c.runOperatorCommand(0, "transactions", "--orphans"), id, "orphaned", "no answer from site-04-node-1, site-05-node-1")
-	checkContains(t, c.runOperatorCommand(0, "transactions", "show", id), "no reachable node hosts its root", "holds exclusive lock on w/B1/480")
-	checkContains(t, c.runOperatorCommand(3, "transactions", "abort", id), "on the nodes that answered")
-	checkContains(t, c.runOperatorCommand(3, "locks", "--voyage", "site-05:ample"), "no leader of site-05/shard-1")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "transactions", "--orphans"), id, "orphaned", "no answer from site-04-node-1, site-05-node-1")
+	processtest.CheckContains(t, c.runOperatorCommand(0, "transactions", "show", id), "no reachable node hosts its root", "holds exclusive lock on w/B1/480")
+	processtest.CheckContains(t, c.runOperatorCommand(3, "transactions", "abort", id), "on the nodes that answered")
+	processtest.CheckContains(t, c.runOperatorCommand(3, "locks", "--voyage", "site-05:ample"), "no leader of site-05/shard-1")
 }
 
 // traceCollector is an OTLP/HTTP endpoint.
@@ -182,10 +185,11 @@ func TestBookingIsOneTraceAcrossNodes(t *testing.T) {
 	t.Parallel()
 	c, collector := startTracedCluster(t, 1)
 	callUntilAnswered(t, c.Nodes[0].URL, "Book", booking{id: "traced", voyage: "ample", sites: c.GetSites(), window: 1}.newRequest())
-	waitUntil(t, waitTimeout, func() error { return collector.findBookingTrace(len(c.Nodes)) })
+	processtest.WaitUntil(t, func() error { return collector.findBookingTrace(len(c.Nodes)) })
 
 	collector.server.Close()
-	if status := callUntilAnswered(t, c.Nodes[0].URL, "Book", booking{id: "untraced", voyage: "ample", sites: c.GetSites()}.newRequest()).Status; status != statusCommitted {
+	if status := callUntilAnswered(t, c.Nodes[0].URL, "Book",
+		booking{id: "untraced", voyage: "ample", sites: c.GetSites()}.newRequest()).Status; status != statusCommitted {
 		t.Errorf("status without a collector is %s; expected %s", status, statusCommitted)
 	}
 }

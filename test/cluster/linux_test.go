@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func TestWriteErrorStopsTheNode(t *testing.T) {
@@ -17,11 +18,12 @@ func TestWriteErrorStopsTheNode(t *testing.T) {
 	bookings := c.startLoad()
 	// The limit fails writes to the write-ahead log, and leaves room for the much shorter text log.
 	const maxFileBytes = 64 << 10
-	checkNoError(t, unix.Prlimit(c.GetNodes()[0].PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: maxFileBytes, Max: maxFileBytes}, nil))
-	if exitCode, err := c.WaitExit(newWaitContext(t), 0); exitCode != 1 || err != nil {
+	processtest.RequireNoError(t, unix.Prlimit(c.GetNodes()[0].PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: maxFileBytes, Max: maxFileBytes}, nil))
+	if exitCode, err := c.WaitExit(processtest.NewWaitContext(t), 0); exitCode != 1 || err != nil {
 		t.Fatalf("exit code = %d, %v; expected 1", exitCode, err)
 	}
-	checkContains(t, readFile(t, c.Nodes[0].LogPath), "fencetx: node site-01-node-1 stopped", c.Nodes[0].DataDirectory, "file too large")
+	processtest.CheckContains(t, processtest.ReadFile(t, c.Nodes[0].LogPath), "fencetx: node site-01-node-1 stopped",
+		c.Nodes[0].DataDirectory, "file too large")
 	bookings.waitForProgress()
 	c.restartNodes(0)
 	bookings.checkBookings(0)
@@ -30,9 +32,9 @@ func TestWriteErrorStopsTheNode(t *testing.T) {
 func TestKillOfDevLeavesNoNode(t *testing.T) {
 	t.Parallel()
 	dev := startDev(t, t.TempDir(), "--sites", "3", "--empty")
-	checkNoError(t, dev.command.Process.Signal(syscall.SIGKILL))
+	processtest.RequireNoError(t, dev.command.Process.Signal(syscall.SIGKILL))
 	for _, node := range dev.nodes {
 		// The process may remain as a zombie if nothing reaps orphans, so its port is the evidence.
-		waitUntil(t, waitTimeout, func() error { return checkPortClosed(node.URL) })
+		processtest.WaitUntil(t, func() error { return checkPortClosed(node.URL) })
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // bookSites commits one booking for each site through the node at index.
@@ -31,20 +32,20 @@ func (c *testCluster) bookSites(index int, prefix string) (committed []booking) 
 // copyDirectory requires a stopped node. The result replaces its data directory with the copy.
 func (c *testCluster) copyDirectory(index int) (rollBack func()) {
 	directory, copied := c.Nodes[index].DataDirectory, c.t.TempDir()
-	checkNoError(c.t, os.CopyFS(copied, os.DirFS(directory)))
+	processtest.RequireNoError(c.t, os.CopyFS(copied, os.DirFS(directory)))
 	return func() {
-		checkNoError(c.t, c.Wipe(index))
-		checkNoError(c.t, os.CopyFS(directory, os.DirFS(copied)))
+		processtest.RequireNoError(c.t, c.Wipe(index))
+		processtest.RequireNoError(c.t, os.CopyFS(directory, os.DirFS(copied)))
 	}
 }
 
 // wipeNodes restarts the nodes at indexes with empty data directories, and does not wait for them.
 func (c *testCluster) wipeNodes(indexes ...int) {
 	for _, index := range indexes {
-		checkNoError(c.t, c.Wipe(index))
+		processtest.RequireNoError(c.t, c.Wipe(index))
 	}
 	for _, index := range indexes {
-		checkNoError(c.t, c.Restart(index))
+		processtest.RequireNoError(c.t, c.Restart(index))
 	}
 }
 
@@ -84,9 +85,9 @@ func TestTwoOldDisksAreReportedAndRecovered(t *testing.T) {
 	}
 
 	stdout, _ := runCommand(t, 0, "recover", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1", "commits after", "Nothing was changed")
+	processtest.CheckContains(t, stdout, "site-02/shard-1", "commits after", "Nothing was changed")
 	stdout, _ = runCommand(t, 0, "recover", "--accept-loss", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1", "continues in generation", "or more entries that node")
+	processtest.CheckContains(t, stdout, "site-02/shard-1", "continues in generation", "or more entries that node")
 	c.discardData(0, 1, 2, 3)
 	c.discardGaps(3)
 	c.waitUntilHealthy(3)
@@ -104,8 +105,8 @@ func TestRecoverContinuesOnTheLastMachine(t *testing.T) {
 	bookings.checkBookings(0)
 	c.killNodes(1, 2)
 	_, stderr := runCommand(t, 2, "recover", "--accept-loss", "--lost", c.formatNames(1, 2), "--url", c.Nodes[0].URL)
-	checkContains(t, stderr, "needs two nodes")
-	checkNoError(t, errors.Join(c.Wipe(1), c.Restart(1)))
+	processtest.CheckContains(t, stderr, "needs two nodes")
+	processtest.RequireNoError(t, errors.Join(c.Wipe(1), c.Restart(1)))
 	c.recoverWithout(0, 2)
 	bookings.acknowledged = append(bookings.acknowledged, c.bookSites(0, "alone")...)
 	c.rejoinNodes(2)
@@ -119,7 +120,7 @@ func TestRecoverContinuesOnTheLastMachine(t *testing.T) {
 func (c *testCluster) waitForEqualLogs() {
 	c.t.Helper()
 	for index := range c.Nodes {
-		waitUntil(c.t, waitTimeout, func() error {
+		processtest.WaitUntil(c.t, func() error {
 			if count := c.getNodeStatus(index).PendingDecisions; count > 0 {
 				return fmt.Errorf("%s has %d undelivered decisions", c.Nodes[index].Name, count)
 			}
@@ -133,7 +134,7 @@ func (c *testCluster) waitForEqualLogs() {
 		}
 	}
 	for index := range c.Nodes {
-		waitUntil(c.t, waitTimeout, func() error {
+		processtest.WaitUntil(c.t, func() error {
 			for _, replica := range c.getNodeStatus(index).Replicas {
 				if replica.CommitIndex < lastIndexes[replica.Group] {
 					return fmt.Errorf("%s has commit index %d; expected %d", replica.Group, replica.CommitIndex, lastIndexes[replica.Group])
@@ -150,10 +151,10 @@ func TestTwoEmptyDisksStopTheirGroups(t *testing.T) {
 	committed := c.bookSites(0, "earlier")
 	c.waitForEqualLogs()
 	c.killNodes(1, 2)
-	checkNoError(t, errors.Join(c.Wipe(1), c.Wipe(2), c.Restart(1), c.Restart(2)))
+	processtest.RequireNoError(t, errors.Join(c.Wipe(1), c.Wipe(2), c.Restart(1), c.Restart(2)))
 	c.waitForStatusText(0, "site-01/shard-1 waits for the recover command, because most of its voters have lost their data")
 	stdout, _ := runCommand(t, 0, "bootstrap", "--url", c.Nodes[1].URL)
-	checkContains(t, stdout, "Nothing was changed")
+	processtest.CheckContains(t, stdout, "Nothing was changed")
 	c.waitForStatusText(0, "`fencetx recover --accept-loss` continues the waiting groups")
 	runCommand(t, 0, "recover", "--accept-loss", "--url", c.Nodes[0].URL)
 	c.checkInventory(0, append(committed, c.bookSites(0, "later")...))
@@ -170,9 +171,9 @@ func TestGroupWithoutDataNeedsAcceptedLoss(t *testing.T) {
 	c.waitForStatusText(3, "`fencetx recover --accept-loss --accept-empty "+emptyGroups+"` continues the waiting groups")
 	runCommand(t, 2, "recover", "--lost", "unknown-node", "--url", url)
 	stdout, _ := runCommand(t, 1, "recover", "--apply", "--url", url)
-	checkContains(t, stdout, "site-02/shard-1", "no remaining node has data of the group", "Nothing was changed")
+	processtest.CheckContains(t, stdout, "site-02/shard-1", "no remaining node has data of the group", "Nothing was changed")
 	_, stderr := runCommand(t, 1, "recover", "--accept-loss", "--url", url)
-	checkContains(t, stderr, "--accept-empty "+emptyGroups)
+	processtest.CheckContains(t, stderr, "--accept-empty "+emptyGroups)
 	runCommand(t, 0, "recover", "--accept-loss", "--accept-empty", emptyGroups, "--url", url)
 	loadInventory(t, url, c.GetSites())
 	c.checkInventory(3, c.bookSites(3, "later"))
@@ -199,26 +200,26 @@ func TestDirectoryFromBeforeARestoreIsRefused(t *testing.T) {
 	c.killNodes(2)
 	rollBack()
 	_, stderr := runCommand(t, 1, "node", "--config", c.Nodes[2].ConfigPath)
-	checkContains(t, stderr, c.Nodes[2].DataDirectory, "earlier instance of the cluster")
+	processtest.CheckContains(t, stderr, c.Nodes[2].DataDirectory, "earlier instance of the cluster")
 	c.checkInventory(0, committed)
-	checkNoError(t, c.Wipe(2))
+	processtest.RequireNoError(t, c.Wipe(2))
 	c.restartNodes(2)
 	c.checkInventory(2, committed)
 }
 
 func (c *testCluster) interruptRestore(path string) {
 	c.t.Helper()
-	ctx, interrupt := context.WithCancel(newWaitContext(c.t))
+	ctx, interrupt := context.WithCancel(processtest.NewWaitContext(c.t))
 	defer interrupt()
 	client, err := fencetx.Dial(ctx, fencetx.ClientConfig{URLs: c.GetURLs()})
-	checkNoError(c.t, err)
-	_, err = client.Restore(ctx, strings.NewReader(readFile(c.t, path)), func(phase string, _, _ int64) {
+	processtest.RequireNoError(c.t, err)
+	_, err = client.Restore(ctx, strings.NewReader(processtest.ReadFile(c.t, path)), func(phase string, _, _ int64) {
 		if phase == "writing" {
 			interrupt()
 		}
 	})
-	checkContains(c.t, fmt.Sprint(err), "the restore is unfinished")
-	checkNoError(c.t, client.Close())
+	processtest.CheckContains(c.t, fmt.Sprint(err), "the restore is unfinished")
+	processtest.RequireNoError(c.t, client.Close())
 }
 
 func (c *testCluster) checkRestoreIsUnfinished() {
@@ -227,12 +228,12 @@ func (c *testCluster) checkRestoreIsUnfinished() {
 		c.waitForStatusText(index, "is unfinished, so applications are refused")
 		runCommand(c.t, 1, "status", "--check", "--url", node.URL)
 		_, stderr := runCommand(c.t, 2, "export", "--inventory", "-", "--url", node.URL)
-		checkContains(c.t, stderr, "unfinished restore")
+		processtest.CheckContains(c.t, stderr, "unfinished restore")
 		_, err := callMethod(node.URL, "Cancel", object{"bookingId": "saved-site-01"})
-		checkContains(c.t, fmt.Sprint(err), "unfinished restore")
+		processtest.CheckContains(c.t, fmt.Sprint(err), "unfinished restore")
 		reply, err := httpClient.Get(node.URL + "/readyz")
-		checkNoError(c.t, err)
-		checkNoError(c.t, reply.Body.Close())
+		processtest.RequireNoError(c.t, err)
+		processtest.RequireNoError(c.t, reply.Body.Close())
 		if reply.StatusCode != http.StatusServiceUnavailable {
 			c.t.Errorf("/readyz of %s has status %d; expected 503", node.Name, reply.StatusCode)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // waitForDurableLogs waits until each replica has a checkpoint of the entries that it has committed so far.
@@ -15,7 +16,7 @@ func (c *testCluster) waitForDurableLogs() {
 	c.t.Helper()
 	for index := range c.Nodes {
 		for position, expected := range c.getNodeStatus(index).Replicas {
-			waitUntil(c.t, waitTimeout, func() error {
+			processtest.WaitUntil(c.t, func() error {
 				if replica := c.getNodeStatus(index).Replicas[position]; replica.CheckpointIndex < expected.CommitIndex {
 					return fmt.Errorf("%s has checkpoint index %d; expected %d", replica.Group, replica.CheckpointIndex, expected.CommitIndex)
 				}
@@ -48,7 +49,7 @@ func (c *testCluster) discardData(indexes ...int) {
 func (c *testCluster) rejoinNodes(indexes ...int) {
 	c.t.Helper()
 	for _, index := range indexes {
-		checkNoError(c.t, c.Restart(index))
+		processtest.RequireNoError(c.t, c.Restart(index))
 		c.waitUntilStopped(index)
 		c.discardData(index)
 	}
@@ -59,15 +60,15 @@ func TestRecoverWithoutLossNeedsOnlyApply(t *testing.T) {
 	c := startCluster(t, devcluster.Options{SiteCount: 4})
 	url, committed := c.Nodes[0].URL, c.bookSites(0, "earlier")
 	c.killNodes(0, 1, 2, 3)
-	checkNoError(t, errors.Join(c.Restart(0), c.Restart(1), c.Restart(2)))
+	processtest.RequireNoError(t, errors.Join(c.Restart(0), c.Restart(1), c.Restart(2)))
 	c.waitForStatusText(0, "`fencetx recover --lost "+c.formatNames(3)+" --apply` continues the waiting groups, and loses no commit")
 	_, stderr := runCommand(t, 2, "recover", "--apply", "--url", url)
-	checkContains(t, stderr, "--lost "+c.formatNames(3))
+	processtest.CheckContains(t, stderr, "--lost "+c.formatNames(3))
 	stdout, _ := runCommand(t, 0, "recover", "--lost", c.formatNames(3), "--url", url)
-	checkContains(t, stdout, "Nothing was changed", "repeat with --apply")
+	processtest.CheckContains(t, stdout, "Nothing was changed", "repeat with --apply")
 	for _, expected := range []string{"continues in generation 1-", "needs no recovery"} {
 		stdout, _ = runCommand(t, 0, "recover", "--lost", c.formatNames(3), "--apply", "--url", url)
-		checkContains(t, stdout, expected)
+		processtest.CheckContains(t, stdout, expected)
 	}
 	c.checkInventory(1, committed)
 }
@@ -83,10 +84,10 @@ func TestOverlappingRecoveriesKeepTheData(t *testing.T) {
 		return []string{"recover", "--accept-loss", "--lost", c.formatNames(0, 1), "--url", c.Nodes[gateway].URL}
 	}
 	rival := newCommand(t, t.Context(), listArguments(3)...)
-	checkNoError(t, rival.Start())
+	processtest.RequireNoError(t, rival.Start())
 	// Either command may find that the other has overtaken it.
 	t.Log(newCommand(t, t.Context(), listArguments(2)...).Run())
-	waitUntil(t, waitTimeout, func() error { return newCommand(t, t.Context(), listArguments(2)...).Run() })
+	processtest.WaitUntil(t, func() error { return newCommand(t, t.Context(), listArguments(2)...).Run() })
 	t.Log(rival.Wait())
 	c.checkInventory(3, committed)
 }
@@ -101,10 +102,10 @@ func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 	c.recoverWithout(0, 2, 3)
 	committed = append(committed, c.bookSites(0, "kept")...)
 	c.killNodes(0, 1)
-	checkNoError(t, errors.Join(c.Restart(2), c.Restart(3)))
+	processtest.RequireNoError(t, errors.Join(c.Restart(2), c.Restart(3)))
 	c.recoverWithout(2, 0, 1)
 	c.bookSites(2, "discarded")
-	checkNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
+	processtest.RequireNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
 	c.waitForStatusText(0, "add the nodes of the generation that you give up to --lost")
 	for index := range c.Nodes {
 		c.waitUntilStopped(index)
@@ -119,8 +120,8 @@ func TestOperatorChoosesBetweenTwoRecoveries(t *testing.T) {
 func (c *testCluster) waitUntilStopped(index int) {
 	c.t.Helper()
 	c.waitForStatusText(index, "degraded")
-	waitUntil(c.t, waitTimeout, func() error {
-		if identity := readFile(c.t, c.Nodes[index].DataDirectory+"/identity.json"); !strings.Contains(identity, `"stopped"`) {
+	processtest.WaitUntil(c.t, func() error {
+		if identity := processtest.ReadFile(c.t, c.Nodes[index].DataDirectory+"/identity.json"); !strings.Contains(identity, `"stopped"`) {
 			return errors.New("the node has not stopped: " + identity)
 		}
 		return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // buildStaleTable returns a table of the same size as content, with valid block checksums, that lacks the keys which
@@ -26,7 +27,7 @@ func buildStaleTable(t *testing.T, content []byte, text string) []byte {
 		return nil
 	}
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	var object objstorage.MemObj
 	writer, isChanged := sstable.NewRawWriter(&object, sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev2}), false
 	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
@@ -35,9 +36,9 @@ func buildStaleTable(t *testing.T, content []byte, text string) []byte {
 			continue
 		}
 		value, _, err := pair.Value(nil)
-		checkNoError(t, errors.Join(err, writer.Add(pair.K, value, false)))
+		processtest.RequireNoError(t, errors.Join(err, writer.Add(pair.K, value, false)))
 	}
-	checkNoError(t, errors.Join(iterator.Close(), reader.Close(), writer.Close()))
+	processtest.RequireNoError(t, errors.Join(iterator.Close(), reader.Close(), writer.Close()))
 	if !isChanged {
 		return nil
 	}
@@ -51,8 +52,8 @@ func buildStaleTable(t *testing.T, content []byte, text string) []byte {
 func (c *testCluster) makeTablesStale(index int, text string) (changed []string) {
 	c.t.Helper()
 	for _, path := range c.listStoreFiles(index, "*.sst") {
-		if stale := buildStaleTable(c.t, []byte(readFile(c.t, path)), text); stale != nil {
-			checkNoError(c.t, os.WriteFile(path, stale, 0o600))
+		if stale := buildStaleTable(c.t, []byte(processtest.ReadFile(c.t, path)), text); stale != nil {
+			processtest.RequireNoError(c.t, os.WriteFile(path, stale, 0o600))
 			changed = append(changed, path)
 		}
 	}
@@ -64,7 +65,7 @@ func (c *testCluster) makeTablesStale(index int, text string) (changed []string)
 
 func (c *testCluster) listStoreFiles(index int, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(c.Nodes[index].DataDirectory, "store", pattern))
-	checkNoError(c.t, err)
+	processtest.RequireNoError(c.t, err)
 	return paths
 }
 
@@ -82,7 +83,7 @@ func TestTableWithStaleContentIsNeverServed(t *testing.T) {
 			for _, table := range tables {
 				for _, pattern := range lostPatterns {
 					for _, path := range c.listStoreFiles(0, fmt.Sprintf(pattern, filepath.Base(table))) {
-						checkNoError(t, os.Remove(path))
+						processtest.RequireNoError(t, os.Remove(path))
 					}
 				}
 			}
@@ -90,8 +91,8 @@ func TestTableWithStaleContentIsNeverServed(t *testing.T) {
 			// A leader with the stale content would book these IDs a second time.
 			c.bookSites(0, "lost-write")
 			c.checkInventory(0, committed)
-			waitUntil(t, waitTimeout, func() error {
-				log := readFile(t, c.Nodes[0].LogPath)
+			processtest.WaitUntil(t, func() error {
+				log := processtest.ReadFile(t, c.Nodes[0].LogPath)
 				if !slices.ContainsFunc(tables, func(path string) bool { return strings.Contains(log, filepath.Base(path)+": checksum mismatch") }) {
 					return fmt.Errorf("node 0 has logged no checksum mismatch of the tables %v", tables)
 				}

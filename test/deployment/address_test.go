@@ -8,15 +8,16 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func TestChangeOfAllPeerAddressesRolls(t *testing.T) {
 	t.Parallel()
 	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites)})
-	checkNoError(t, err)
-	t.Cleanup(func() { checkNoError(t, ports.Close()) })
+	processtest.RequireNoError(t, err)
+	t.Cleanup(func() { processtest.RequireNoError(t, ports.Close()) })
 	d := startDeployment(t, "", 0)
-	topology := readFile(t, d.topologyPath)
+	topology := processtest.ReadFile(t, d.topologyPath)
 	for index, n := range d.nodes {
 		topology = strings.Replace(topology, n.peerAddress+`"`, ports.Config.Sites[index].Nodes[0].PeerAddress+`"`, 1)
 	}
@@ -26,7 +27,8 @@ func TestChangeOfAllPeerAddressesRolls(t *testing.T) {
 		runCommand(t, 0, "init", d.topologyPath, "--deployment-dir", d.directory)
 	}
 	for index, n := range d.nodes {
-		writeFile(t, filepath.Join(n.directory, "cluster.toml"), readFile(t, filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index), "cluster.toml")))
+		writeFile(t, filepath.Join(n.directory, "cluster.toml"),
+			processtest.ReadFile(t, filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index), "cluster.toml")))
 		d.restartNode(index, "1")
 		d.waitForStatus(index, "/readyz?strict", http.StatusOK)
 	}

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // encodeOpenStreams returns an HTTP/2 connection that grants no window, and opens 4,096 health checks without a message.
@@ -50,8 +52,8 @@ func TestAnonymousStreamsPastTheLimitCloseTheirConnection(t *testing.T) {
 		config := d.newTLSConfig()
 		config.NextProtos = []string{http2.NextProtoTLS}
 		connection, err := tls.Dial("tcp", strings.TrimPrefix(testCase.url, "https://"), config)
-		checkNoError(t, err)
-		checkNoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+		processtest.RequireNoError(t, err)
+		processtest.RequireNoError(t, connection.SetDeadline(time.Now().Add(processtest.WaitTimeout)))
 		_, _ = connection.Write(testCase.frames) // The node may close the connection first.
 		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s: the connection is still open", name)

@@ -25,7 +25,8 @@ func TestMain(m *testing.M) {
 		m.Run()
 		return
 	}
-	root := cli.NewCommand("application", newApplication(release), cli.Options{RegisterFaultProcedures: bench.RegisterProcedures})
+	root := cli.NewCommand("application", newApplication(release),
+		cli.Options{Version: "release-" + release, RegisterFaultProcedures: bench.RegisterProcedures})
 	root.AddCommand(append(freightcli.NewCommands(), bench.NewCommand())...)
 	os.Exit(cli.Execute(root))
 }
@@ -40,6 +41,8 @@ var (
 	countVisitV1  = fencetx.NewProcedure[visit, string]("test.count_visit.v1")
 	countVisitV2  = fencetx.NewProcedure[visit, string]("test.count_visit.v2")
 	getVisitCount = fencetx.NewProcedure[string, int64]("test.get_visit_count")
+	// crashNode ends its process, as a panic on a goroutine of its own would.
+	crashNode = fencetx.NewProcedure[struct{}, struct{}]("test.crash")
 	// sleepForByte sleeps for as many seconds as the first byte of its input says.
 	sleepForByte = fencetx.NewProcedure[[]byte, struct{}]("test.sleep")
 )
@@ -66,6 +69,10 @@ func newApplication(release string) fencetx.Application {
 		case <-time.After(time.Duration(input[0]) * time.Second):
 			return struct{}{}, nil
 		}
+	})
+	crashNode.RegisterPublic(registry, func(_ context.Context, _ *fencetx.Tx, none struct{}) (struct{}, error) {
+		os.Exit(2)
+		return none, nil
 	})
 	if release == "1" {
 		return application

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // newHTTPClient returns a client with the token of name, or with none if name is empty.
@@ -21,16 +22,17 @@ func (d *deployment) newHTTPClient(name string) *http.Client {
 	if name != "" {
 		client = auth.Credentials{Token: d.getToken(name), TLS: tlsConfig}.NewHTTPClient()
 	}
-	client.Timeout = waitTimeout
+	client.Timeout = processtest.WaitTimeout
 	d.t.Cleanup(client.CloseIdleConnections)
 	return client
 }
 
 func (d *deployment) dialNode(index int, name string) *fencetx.Client {
 	d.t.Helper()
-	client, err := fencetx.Dial(newWaitContext(d.t), fencetx.ClientConfig{URLs: []string{d.getURL(index)}, TokenFile: d.getTokenFile(name), CAFile: d.getCAFile()})
-	checkNoError(d.t, err)
-	d.t.Cleanup(func() { checkNoError(d.t, client.Close()) })
+	client, err := fencetx.Dial(processtest.NewWaitContext(d.t),
+		fencetx.ClientConfig{URLs: []string{d.getURL(index)}, TokenFile: d.getTokenFile(name), CAFile: d.getCAFile()})
+	processtest.RequireNoError(d.t, err)
+	d.t.Cleanup(func() { processtest.RequireNoError(d.t, client.Close()) })
 	return client
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func TestInjectedCrashRestartsTheNodeWithoutAShutdown(t *testing.T) {
@@ -25,7 +26,7 @@ func TestInjectedCrashRestartsTheNodeWithoutAShutdown(t *testing.T) {
 	t.Logf("the request returned %v", injectCrash(100*time.Millisecond))
 	d.waitForLog(0, "node started", 2)
 	d.waitUntilSettled()
-	if strings.Contains(readFile(t, d.nodes[0].getLogPath()), "node stopped") {
+	if strings.Contains(processtest.ReadFile(t, d.nodes[0].getLogPath()), "node stopped") {
 		t.Error("the node has shut down cleanly")
 	}
 }

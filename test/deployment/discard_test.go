@@ -19,17 +19,18 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // editDirectory opens the data directory of a node that does not run.
 func (d *deployment) editDirectory(index int, edit func(*config.Node, *datadir.Directory) error) {
 	node, err := config.LoadNode(d.nodes[index].getConfigPath())
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	options := datadir.Options{ClusterID: node.Cluster.GetStorageIdentity(), NodeName: node.Name}
 	directory, err := datadir.Open(node.DataDirectory, options)
-	checkNoError(d.t, err)
-	checkNoError(d.t, edit(node, directory))
-	checkNoError(d.t, directory.Close())
+	processtest.RequireNoError(d.t, err)
+	processtest.RequireNoError(d.t, edit(node, directory))
+	processtest.RequireNoError(d.t, directory.Close())
 }
 
 func startNextGeneration(_ *config.Node, directory *datadir.Directory) error {
@@ -77,9 +78,9 @@ func checkExport(t *testing.T, path string) {
 	t.Helper()
 	itemsByIsSetAside := map[bool][]string{}
 	missing := map[string]int64{"record example/committed": 7, "intent example/open": 9, "decision ": 0}
-	for line := range strings.Lines(readFile(t, path)) {
+	for line := range strings.Lines(processtest.ReadFile(t, path)) {
 		item := &adminv1.ExportedItem{}
-		checkNoError(t, protojson.Unmarshal([]byte(line), item))
+		processtest.RequireNoError(t, protojson.Unmarshal([]byte(line), item))
 		if name := item.Kind + " " + item.Key.GetName(); missing[name] == item.GetCounter() {
 			delete(missing, name)
 		}
@@ -88,26 +89,26 @@ func checkExport(t *testing.T, path string) {
 		itemsByIsSetAside[isSetAside] = append(itemsByIsSetAside[isSetAside], item.String())
 	}
 	if len(missing) > 0 || !slices.Equal(itemsByIsSetAside[false], itemsByIsSetAside[true]) {
-		t.Errorf("the export lacks %v, or its set-aside replicas differ from their originals:\n%s", missing, readFile(t, path))
+		t.Errorf("the export lacks %v, or its set-aside replicas differ from their originals:\n%s", missing, processtest.ReadFile(t, path))
 	}
 }
 
 func TestSupersededNodeKeepsItsDataUntilDiscard(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, "", 0)
-	path, ctx := filepath.Join(t.TempDir(), "replicas.jsonl"), newWaitContext(t)
-	checkContains(t, d.runAsOperator(2, "export-replicas", path), "no set-aside replica")
-	checkContains(t, d.runAsOperator(0, "discard", "--accept-loss"), "nothing to discard")
+	path, ctx := filepath.Join(t.TempDir(), "replicas.jsonl"), processtest.NewWaitContext(t)
+	processtest.CheckContains(t, d.runAsOperator(2, "export-replicas", path), "no set-aside replica")
+	processtest.CheckContains(t, d.runAsOperator(0, "discard", "--accept-loss"), "nothing to discard")
 	beginWrite := func(name string, counter int64) *fencetx.Session {
 		session, err := d.dialNode(0, "application").Begin(ctx)
-		checkNoError(t, err)
-		checkNoError(t, session.PutCounter(ctx, fencetx.Key{Site: sites[0], Name: name}, counter))
+		processtest.RequireNoError(t, err)
+		processtest.RequireNoError(t, session.PutCounter(ctx, fencetx.Key{Site: sites[0], Name: name}, counter))
 		return session
 	}
 	_, err := beginWrite("example/committed", 7).Commit(ctx)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	_, err = beginWrite("example/open", 9).GetCounter(ctx, fencetx.Key{Site: sites[0], Name: "example/committed"})
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	for index := range sites {
 		d.crashNode(index)
 	}
@@ -119,13 +120,13 @@ func TestSupersededNodeKeepsItsDataUntilDiscard(t *testing.T) {
 	d.crashNode(0)
 	d.startNode(0, "1")
 	d.waitForStatusText("node-0 does not serve")
-	checkContains(t, d.runAsOperator(1, "discard"), "nothing was deleted")
-	checkContains(t, d.runAsOperator(1, "status", "--check"), "node-0 has set aside a replica")
+	processtest.CheckContains(t, d.runAsOperator(1, "discard"), "nothing was deleted")
+	processtest.CheckContains(t, d.runAsOperator(1, "status", "--check"), "node-0 has set aside a replica")
 	d.runAsOperator(0, "export-replicas", path)
 	checkExport(t, path)
-	checkContains(t, d.runAsOperator(2, "export-replicas", path), "already exists")
+	processtest.CheckContains(t, d.runAsOperator(2, "export-replicas", path), "already exists")
 
-	checkContains(t, d.runAsOperator(0, "discard", "--accept-loss"), "all replicas of the data directory")
+	processtest.CheckContains(t, d.runAsOperator(0, "discard", "--accept-loss"), "all replicas of the data directory")
 	d.waitUntilHealthy(0, len(sites))
 }
 

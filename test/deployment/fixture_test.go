@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,12 +19,10 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 const (
-	waitTimeout  = time.Minute
-	pollInterval = 20 * time.Millisecond
-
 	initialQuantity = 1_000_000
 	bookingPrice    = 7
 
@@ -37,9 +34,8 @@ var sites = []string{"rotterdam", "hamburg", "antwerp"}
 
 // newCommand returns a command of the application's binary that ignores the developer's FENCETX_ variables.
 func newCommand(ctx context.Context, release string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, os.Args[0], arguments...)
-	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "FENCETX_") })
-	command.Env = append(command.Env, releaseVariable+"="+release, "GOMAXPROCS=2", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	command := processtest.NewCommand(ctx, os.Args[0], arguments...)
+	command.Env = append(command.Env, releaseVariable+"="+release, "GOMAXPROCS=2")
 	return command
 }
 
@@ -47,7 +43,7 @@ func newCommand(ctx context.Context, release string, arguments ...string) *exec.
 // "FENCETX_" are environment variables.
 func runCommand(t *testing.T, expectedCode int, arguments ...string) string {
 	t.Helper()
-	command := newCommand(newWaitContext(t), "1")
+	command := newCommand(processtest.NewWaitContext(t), "1")
 	for _, argument := range arguments {
 		if strings.HasPrefix(argument, "FENCETX_") {
 			command.Env = append(command.Env, argument)
@@ -79,8 +75,8 @@ type deployment struct {
 func newDeployment(t *testing.T, settings string, extraNodeCount int) *deployment {
 	t.Helper()
 	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites) + extraNodeCount})
-	checkNoError(t, err)
-	t.Cleanup(func() { checkNoError(t, ports.Close()) })
+	processtest.RequireNoError(t, err)
+	t.Cleanup(func() { processtest.RequireNoError(t, ports.Close()) })
 	d := &deployment{t: t, directory: filepath.Join(t.TempDir(), "deployment")}
 	members := make([]string, len(sites))
 	for index, site := range ports.Config.Sites {
@@ -95,7 +91,7 @@ func newDeployment(t *testing.T, settings string, extraNodeCount int) *deploymen
 	if !strings.Contains(settings, "[tuning]") {
 		settings += "\n[tuning]"
 	}
-	// On a busy machine, a node may count as slow, and so stay unsettled, for longer than waitTimeout.
+	// On a busy machine, a node may count as slow, and so stay unsettled, for longer than processtest.WaitTimeout.
 	settings = strings.Replace(settings, "[tuning]", "[tuning]\nfixed-placement = true", 1)
 	topology := "cluster-id = 'test'\nlog-level = 'debug'\n" + settings + "\n"
 	for index, site := range sites {
@@ -105,7 +101,7 @@ func newDeployment(t *testing.T, settings string, extraNodeCount int) *deploymen
 	writeFile(t, d.topologyPath, topology)
 	runCommand(t, 0, "init", d.topologyPath, "--deployment-dir", d.directory)
 	for index, n := range d.nodes {
-		checkNoError(t, os.CopyFS(n.directory, os.DirFS(filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index)))))
+		processtest.RequireNoError(t, os.CopyFS(n.directory, os.DirFS(filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index)))))
 	}
 	t.Cleanup(d.stopNodes)
 	return d
@@ -120,11 +116,12 @@ func startDeployment(t *testing.T, settings string, extraNodeCount int) *deploym
 	var items []freight.Item
 	for _, site := range sites {
 		items = append(items, freight.Item{Kind: freight.KindVoyage, Site: site, ID: "V1", Quantity: initialQuantity},
-			freight.Item{Kind: freight.KindAccount, Site: site, ID: "C1", Quantity: initialQuantity}, freight.Item{Kind: freight.KindBerth, Site: site, ID: "B1"})
+			freight.Item{Kind: freight.KindAccount, Site: site, ID: "C1", Quantity: initialQuantity},
+			freight.Item{Kind: freight.KindBerth, Site: site, ID: "B1"})
 	}
 	client := d.dialNode(0, "application")
-	_, err := freight.NewClient(client).AdjustInventory(newWaitContext(t), "stock", items)
-	checkNoError(t, errors.Join(err, client.Close()))
+	_, err := freight.NewClient(client).AdjustInventory(processtest.NewWaitContext(t), "stock", items)
+	processtest.RequireNoError(t, errors.Join(err, client.Close()))
 	return d
 }
 
@@ -150,7 +147,7 @@ func (d *deployment) getTokenFile(name string) string {
 }
 
 func (d *deployment) getToken(name string) string {
-	return strings.TrimSpace(readFile(d.t, d.getTokenFile(name)))
+	return strings.TrimSpace(processtest.ReadFile(d.t, d.getTokenFile(name)))
 }
 
 // startNode returns once the node's client port answers.
@@ -158,26 +155,26 @@ func (d *deployment) startNode(index int, release string, options ...func(*exec.
 	d.t.Helper()
 	n := d.nodes[index]
 	logFile, err := os.OpenFile(n.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	n.process = newCommand(d.t.Context(), release, "node", "--config", n.getConfigPath())
 	n.process.Stderr = logFile
 	for _, option := range options {
 		option(n.process)
 	}
-	checkNoError(d.t, errors.Join(n.process.Start(), logFile.Close()))
+	processtest.RequireNoError(d.t, errors.Join(n.process.Start(), logFile.Close()))
 	d.waitForStatus(index, "/livez", http.StatusOK)
 }
 
 func (d *deployment) signalNode(index int, signal syscall.Signal) {
 	d.t.Helper()
-	checkNoError(d.t, d.nodes[index].process.Process.Signal(signal))
+	processtest.RequireNoError(d.t, d.nodes[index].process.Process.Signal(signal))
 }
 
 // waitForExit returns nil for the exit code 0.
 func (d *deployment) waitForExit(index int) error {
 	process := d.nodes[index].process
 	d.nodes[index].process = nil
-	defer time.AfterFunc(waitTimeout, func() { _ = process.Process.Kill() }).Stop()
+	defer time.AfterFunc(processtest.WaitTimeout, func() { _ = process.Process.Kill() }).Stop()
 	return process.Wait()
 }
 
@@ -204,7 +201,7 @@ func (d *deployment) waitForStatus(index int, path string, expectedStatus int) {
 	d.t.Helper()
 	client := d.newHTTPClient("")
 	defer client.CloseIdleConnections()
-	waitUntil(d.t, func() error {
+	processtest.WaitUntil(d.t, func() error {
 		if status, text := sendRequest(client, d.getURL(index)+path, ""); status != expectedStatus {
 			return fmt.Errorf("%s of node %d: status %d, %s; expected %d", path, index, status, text, expectedStatus)
 		}
@@ -218,7 +215,7 @@ func (d *deployment) waitUntilSettled() {
 	client := d.newHTTPClient("operator")
 	defer client.CloseIdleConnections()
 	for index := range d.nodes {
-		waitUntil(d.t, func() error {
+		processtest.WaitUntil(d.t, func() error {
 			status, err := admin.NewClientWith(client, d.getURL(index)).GetNodeStatus(d.t.Context())
 			if err == nil && (!status.IsReady || !status.IsSettled) {
 				return fmt.Errorf("node %d is not settled: %v", index, status.Replicas)
@@ -237,8 +234,8 @@ func (d *deployment) runAsOperator(expectedCode int, arguments ...string) string
 // waitForLog waits until the node's log has at least minCount occurrences of text.
 func (d *deployment) waitForLog(index int, text string, minCount int) {
 	d.t.Helper()
-	waitUntil(d.t, func() error {
-		if count := strings.Count(readFile(d.t, d.nodes[index].getLogPath()), text); count < minCount {
+	processtest.WaitUntil(d.t, func() error {
+		if count := strings.Count(processtest.ReadFile(d.t, d.nodes[index].getLogPath()), text); count < minCount {
 			return fmt.Errorf("the log of node %d has %q %d times; expected %d", index, text, count, minCount)
 		}
 		return nil
@@ -248,7 +245,7 @@ func (d *deployment) waitForLog(index int, text string, minCount int) {
 func (d *deployment) stopNode(index int) {
 	d.t.Helper()
 	d.signalNode(index, syscall.SIGTERM)
-	checkNoError(d.t, d.waitForExit(index))
+	processtest.RequireNoError(d.t, d.waitForExit(index))
 }
 
 // changeClients runs a `token` subcommand and copies the clients file to every node.
@@ -256,7 +253,7 @@ func (d *deployment) changeClients(arguments ...string) {
 	d.t.Helper()
 	runCommand(d.t, 0, append([]string{"token", "--deployment-dir", d.directory}, arguments...)...)
 	for _, n := range d.nodes {
-		writeFile(d.t, filepath.Join(n.directory, "clients.toml"), readFile(d.t, filepath.Join(d.directory, "clients.toml")))
+		writeFile(d.t, filepath.Join(n.directory, "clients.toml"), processtest.ReadFile(d.t, filepath.Join(d.directory, "clients.toml")))
 	}
 }
 
@@ -266,8 +263,9 @@ func (d *deployment) issueToken(name, rights string) {
 	d.changeClients("issue", name, "--rights", rights)
 	client := d.newHTTPClient(name)
 	for index := range d.nodes {
-		waitUntil(d.t, func() error {
-			if status, text := sendRequest(client, d.getURL(index)+transactionPath+"DescribeCluster", "{}"); status != http.StatusOK && status != http.StatusForbidden {
+		processtest.WaitUntil(d.t, func() error {
+			if status, text := sendRequest(client, d.getURL(index)+transactionPath+"DescribeCluster", "{}"); status != http.StatusOK &&
+				status != http.StatusForbidden {
 				return errors.New(text)
 			}
 			return nil

@@ -12,14 +12,15 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // listGRPCURLs returns the URLs of a node's client port and of its gRPC port.
 func (d *deployment) listGRPCURLs(index int) []string {
 	d.t.Helper()
 	client := adminv1.NewAdminServiceClient(d.newHTTPClient("operator"), d.getURL(index))
-	response, err := client.GetNodeStatus(newWaitContext(d.t), connect.NewRequest(&adminv1.GetNodeStatusRequest{}))
-	checkNoError(d.t, err)
+	response, err := client.GetNodeStatus(processtest.NewWaitContext(d.t), connect.NewRequest(&adminv1.GetNodeStatusRequest{}))
+	processtest.RequireNoError(d.t, err)
 	return []string{d.getURL(index), response.Msg.Status.GrpcUrl}
 }
 
@@ -28,7 +29,7 @@ func checkGRPCRights(d *deployment) {
 	for _, url := range d.listGRPCURLs(0) {
 		connection, err := grpc.NewClient("passthrough:///"+strings.TrimPrefix(url, "https://"), grpc.WithNoProxy(),
 			grpc.WithTransportCredentials(credentials.NewTLS(d.newTLSConfig())))
-		checkNoError(d.t, err)
+		processtest.RequireNoError(d.t, err)
 		for method, rights := range map[string]string{
 			"/grpc.health.v1.Health/Check":      "none unknown application operator",
 			transactionPath + "DescribeCluster": "application operator",
@@ -49,7 +50,7 @@ func checkGRPCRights(d *deployment) {
 				if strings.Contains(rights, caller.name) {
 					expected = map[bool]codes.Code{false: codes.OK, true: codes.Unimplemented}[method == missingMethod]
 				}
-				ctx := metadata.AppendToOutgoingContext(newWaitContext(d.t), "authorization", strings.TrimSpace("Bearer "+caller.token))
+				ctx := metadata.AppendToOutgoingContext(processtest.NewWaitContext(d.t), "authorization", strings.TrimSpace("Bearer "+caller.token))
 				if err := connection.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{}); status.Code(err) != expected {
 					d.t.Errorf("%s%s as %s returned %v, expected %s", url, method, caller.name, err, expected)
 				}
@@ -60,6 +61,6 @@ func checkGRPCRights(d *deployment) {
 				}
 			}
 		}
-		checkNoError(d.t, connection.Close())
+		processtest.RequireNoError(d.t, connection.Close())
 	}
 }

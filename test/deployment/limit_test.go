@@ -19,22 +19,24 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // sendText opens a TLS connection to node 0 and writes text.
 func (d *deployment) sendText(text string) net.Conn {
 	d.t.Helper()
 	connection, err := tls.Dial("tcp", d.nodes[0].address, d.newTLSConfig())
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	d.t.Cleanup(func() { _ = connection.Close() })
-	checkNoError(d.t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+	processtest.RequireNoError(d.t, connection.SetDeadline(time.Now().Add(processtest.WaitTimeout)))
 	_, err = io.WriteString(connection, text)
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	return connection
 }
 
 func (d *deployment) formatHeader(methodAndPath string, lines ...string) string {
-	return fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n", methodAndPath, d.getToken("application"), strings.Join(lines, "\r\n"))
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n", methodAndPath,
+		d.getToken("application"), strings.Join(lines, "\r\n"))
 }
 
 func formatSleepRequest(input []byte) string {
@@ -54,13 +56,13 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 	for range maxConnections {
 		connection := d.sendText(d.formatHeader("GET /application/dashboard.json", "Accept: */*"))
 		status, err := bufio.NewReader(connection).ReadString('\n')
-		checkNoError(t, err)
-		checkContains(t, status, "200 OK")
+		processtest.RequireNoError(t, err)
+		processtest.CheckContains(t, status, "200 OK")
 		connections = append(connections, connection)
 	}
 	checkResponse(t, 0, d.newHTTPClient(""), d.getURL(0)+"/livez", "")
 	for _, connection := range connections {
-		checkNoError(t, connection.Close())
+		processtest.RequireNoError(t, connection.Close())
 	}
 	d.waitForStatus(0, "/livez", http.StatusOK)
 	d.waitForLog(0, "max_client_connections=4", 1)
@@ -80,9 +82,9 @@ func TestStreamsPastTheLimitAreRefused(t *testing.T) {
 		}
 		return client.Close()
 	}
-	checkContains(t, fmt.Sprint(dial()), "max-client-streams 1")
-	checkNoError(t, first.Close())
-	waitUntil(t, dial)
+	processtest.CheckContains(t, fmt.Sprint(dial()), "max-client-streams 1")
+	processtest.RequireNoError(t, first.Close())
+	processtest.WaitUntil(t, dial)
 }
 
 func TestOversizedRequestsAreRefused(t *testing.T) {
@@ -95,7 +97,7 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 	var compressed bytes.Buffer
 	compressor := gzip.NewWriter(&compressed)
 	_, err := io.WriteString(compressor, padded)
-	checkNoError(t, errors.Join(err, compressor.Close()))
+	processtest.RequireNoError(t, errors.Join(err, compressor.Close()))
 	for _, path := range []string{transactionPath + "Run", freightPath + "Book"} {
 		checkResponse(t, http.StatusTooManyRequests, d.newHTTP2Client(), url+path, padded, header...)
 		checkResponse(t, http.StatusTooManyRequests, d.newHTTP2Client(), url+path, compressed.String(), append(header, "Content-Encoding", "gzip")...)
@@ -109,18 +111,20 @@ func TestIOTimeoutEndsStalledRequestsButNotSlowProcedures(t *testing.T) {
 	stalled := map[string]net.Conn{
 		"header": d.sendText("GET /livez HTTP/1.1\r\n"),
 		"body":   d.sendText(d.formatHeader("POST "+freightPath+"Book", "Content-Type: application/json", "Content-Length: 100") + "{"),
-		"frame":  d.sendText(d.formatHeader("GET "+exchange.Path, "Connection: Upgrade", "Upgrade: "+exchange.Protocol) + "\x10\x00\x00\x00\x00\x00\x00\x00\x01"),
+		"frame": d.sendText(d.formatHeader("GET "+exchange.Path, "Connection: Upgrade", "Upgrade: "+exchange.Protocol) +
+			"\x10\x00\x00\x00\x00\x00\x00\x00\x01"),
 	}
 	for _, client := range []*http.Client{d.newHTTPClient(""), d.newHTTP2Client()} {
-		checkResponse(t, http.StatusOK, client, d.getURL(0)+transactionPath+"Run", formatSleepRequest([]byte{6}), "Authorization", "Bearer "+d.getToken("application"))
+		checkResponse(t, http.StatusOK, client, d.getURL(0)+transactionPath+"Run", formatSleepRequest([]byte{6}),
+			"Authorization", "Bearer "+d.getToken("application"))
 	}
 	for name, connection := range stalled {
 		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("the connection with an incomplete %s is still open", name)
 		}
 	}
-	_, err := sleepForByte.Run(newWaitContext(t), idleClient, []byte{0}, fencetx.WithMaxAttempts(1))
-	checkNoError(t, err)
+	_, err := sleepForByte.Run(processtest.NewWaitContext(t), idleClient, []byte{0}, fencetx.WithMaxAttempts(1))
+	processtest.RequireNoError(t, err)
 }
 
 func TestPendingBytesPastTheLimitAreRefusedAndReleased(t *testing.T) {
@@ -152,7 +156,7 @@ func TestPendingBytesPastTheLimitAreRefusedAndReleased(t *testing.T) {
 			return errors.Join(err, response.Body.Close())
 		},
 	} {
-		ctx, cancel := context.WithCancel(newWaitContext(t))
+		ctx, cancel := context.WithCancel(processtest.NewWaitContext(t))
 		results := make(chan error)
 		for range requestCount {
 			go func() { results <- send(ctx, bytes.Repeat([]byte{250}, requestBytes)) }()
@@ -169,7 +173,7 @@ func TestPendingBytesPastTheLimitAreRefusedAndReleased(t *testing.T) {
 		}
 		// These requests add up to more than the limit, so each must release its bytes.
 		for range requestCount {
-			waitUntil(t, func() error { return send(t.Context(), make([]byte, requestBytes)) })
+			processtest.WaitUntil(t, func() error { return send(t.Context(), make([]byte, requestBytes)) })
 		}
 	}
 }

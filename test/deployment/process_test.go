@@ -15,11 +15,12 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func (d *deployment) commitBooking(index, number int) {
 	d.t.Helper()
-	result, err := freight.NewClient(d.dialNode(index, "application")).Book(newWaitContext(d.t), newBooking(number))
+	result, err := freight.NewClient(d.dialNode(index, "application")).Book(processtest.NewWaitContext(d.t), newBooking(number))
 	if err != nil || result.Status != freight.StatusCommitted {
 		d.t.Fatalf("booking %d: result %+v, error %v", number, result, err)
 	}
@@ -28,9 +29,9 @@ func (d *deployment) commitBooking(index, number int) {
 // newFullPipe returns the ends of a pipe whose buffer is full.
 func newFullPipe(t *testing.T) (reader, writer *os.File) {
 	reader, writer, err := os.Pipe()
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
-	checkNoError(t, writer.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+	processtest.RequireNoError(t, writer.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
 	_, err = writer.Write(make([]byte, 4<<20))
 	checkErrorIs(t, err, os.ErrDeadlineExceeded)
 	return reader, writer
@@ -41,7 +42,7 @@ func TestNodesOutliveTheirLogReaderAndTerminal(t *testing.T) {
 	d := startDeployment(t, "", 0)
 	_, fullPipe := newFullPipe(t)
 	reader, brokenPipe := newFullPipe(t)
-	checkNoError(t, reader.Close())
+	processtest.RequireNoError(t, reader.Close())
 	for index, pipe := range []*os.File{fullPipe, brokenPipe} {
 		d.stopNode(index)
 		d.startNode(index, "1", func(process *exec.Cmd) { process.Stderr = pipe })
@@ -64,7 +65,7 @@ func TestConnectionsCannotExhaustTheDescriptors(t *testing.T) {
 	var connections []net.Conn
 	for range connectionCount {
 		connection, err := net.Dial("tcp", d.nodes[0].address)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		connections = append(connections, connection)
 	}
 	d.waitForLog(0, "descriptor_limit=256", 1)
@@ -73,7 +74,7 @@ func TestConnectionsCannotExhaustTheDescriptors(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	for _, connection := range connections {
-		checkNoError(t, connection.Close())
+		processtest.RequireNoError(t, connection.Close())
 	}
 	d.waitForStatus(0, "/readyz", http.StatusOK)
 }
@@ -82,12 +83,12 @@ func TestSlowerHeartbeatsOfOneNodeCauseNoElection(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t, "[tuning]\nelection-timeout = '300ms'", 0)
 	path := d.nodes[0].getConfigPath()
-	writeFile(t, path, strings.Replace(readFile(t, path), "'300ms'", "'3s'\nheartbeat-interval = '1s'\nlease = '3s'", 1))
+	writeFile(t, path, strings.Replace(processtest.ReadFile(t, path), "'300ms'", "'3s'\nheartbeat-interval = '1s'\nlease = '3s'", 1))
 	d.createCluster()
 	d.waitUntilSettled()
 	countElections := func() (count int) {
 		for _, n := range d.nodes {
-			count += strings.Count(readFile(t, n.getLogPath()), `msg="became leader"`)
+			count += strings.Count(processtest.ReadFile(t, n.getLogPath()), `msg="became leader"`)
 		}
 		return count
 	}
@@ -114,7 +115,7 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	var open, unused struct{ Handle string }
 	for _, response := range []any{&open, &unused} {
 		_, begun := sendRequest(client, url+"Begin", "{}")
-		checkNoError(t, json.Unmarshal([]byte(begun), response))
+		processtest.RequireNoError(t, json.Unmarshal([]byte(begun), response))
 	}
 	writeInOpenTransaction := func(handle, name string) {
 		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
@@ -125,11 +126,11 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	for {
 		status, text := sendRequest(client, url+"Begin", "{}")
 		if status != http.StatusOK || len(handles) == maxTransactionCount {
-			checkContains(t, text, "memory limit")
+			processtest.CheckContains(t, text, "memory limit")
 			break
 		}
 		var response struct{ Handle string }
-		checkNoError(t, json.Unmarshal([]byte(text), &response))
+		processtest.RequireNoError(t, json.Unmarshal([]byte(text), &response))
 		handles = append(handles, response.Handle)
 		checkResponse(t, http.StatusOK, client, url+"Put", fmt.Sprintf(
 			`{"handle": %q, "key": {"site": %q, "name": "example/%d"}, "value": {"data": %q}}`, response.Handle, sites[0], len(handles), value))
@@ -141,7 +142,7 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 	for _, handle := range handles {
 		checkResponse(t, http.StatusOK, client, url+"Abort", fmt.Sprintf(`{"handle": %q}`, handle))
 	}
-	waitUntil(t, func() error {
+	processtest.WaitUntil(t, func() error {
 		if status, text := sendRequest(client, url+"Begin", "{}"); status != http.StatusOK {
 			return errors.New(text)
 		}
@@ -152,7 +153,7 @@ func TestFullHeapRefusesOnlyNewTransactions(t *testing.T) {
 // The Go runtime exits with code 2 after a panic.
 func TestServiceUnitRestartsAfterEveryExitCode(t *testing.T) {
 	t.Parallel()
-	unit := readFile(t, "../../deploy/fencetx.service")
+	unit := processtest.ReadFile(t, "../../deploy/fencetx.service")
 	if !strings.Contains(unit, "\nRestart=always\n") || strings.Contains(unit, "RestartPreventExitStatus") {
 		t.Errorf("the unit does not restart a node after every exit code:\n%s", unit)
 	}

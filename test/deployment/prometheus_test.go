@@ -14,6 +14,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/testmode"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 const prometheusDirectory = "../../deploy/prometheus/"
@@ -34,8 +35,8 @@ func TestEveryAlertRuleFires(t *testing.T) {
 	if err != nil {
 		t.Fatalf("promtool: %v\n%s", err, output)
 	}
-	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
-		checkContains(t, readFile(t, prometheusDirectory+"alerts_test.yml"), match[1])
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(processtest.ReadFile(t, prometheusDirectory+"alerts.yml"), -1) {
+		processtest.CheckContains(t, processtest.ReadFile(t, prometheusDirectory+"alerts_test.yml"), match[1])
 	}
 }
 
@@ -44,24 +45,24 @@ func (d *deployment) startPrometheus(program string) (address string) {
 	t, directory := d.t, d.t.TempDir()
 	d.issueToken("prometheus", "metrics")
 	for name, content := range map[string]string{
-		"prometheus.yml": strings.ReplaceAll(readFile(t, prometheusDirectory+"prometheus.yml"), "15s", "1s"),
-		"alerts.yml":     regexp.MustCompile(`for: \w+`).ReplaceAllString(readFile(t, prometheusDirectory+"alerts.yml"), "for: 0s"),
+		"prometheus.yml": strings.ReplaceAll(processtest.ReadFile(t, prometheusDirectory+"prometheus.yml"), "15s", "1s"),
+		"alerts.yml":     regexp.MustCompile(`for: \w+`).ReplaceAllString(processtest.ReadFile(t, prometheusDirectory+"alerts.yml"), "for: 0s"),
 		"targets.yml":    fmt.Sprintf("- targets: [%q, %q, %q]", d.nodes[0].address, d.nodes[1].address, d.nodes[2].address),
 		"metrics.token":  d.getToken("prometheus"),
-		"ca.pem":         readFile(t, d.getCAFile()),
+		"ca.pem":         processtest.ReadFile(t, d.getCAFile()),
 	} {
 		writeFile(t, filepath.Join(directory, name), content)
 	}
 	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites)})
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	address = ports.Config.Sites[0].Nodes[0].ClientAddress
 	server := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml",
 		"--storage.tsdb.path=data", "--web.listen-address="+address)
 	server.Dir = directory
-	checkNoError(t, server.Start())
+	processtest.RequireNoError(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Wait() // The end of the test's context has killed the process.
-		checkNoError(t, ports.Close())
+		processtest.RequireNoError(t, ports.Close())
 	})
 	return address
 }
@@ -69,7 +70,7 @@ func (d *deployment) startPrometheus(program string) (address string) {
 func waitForSeries(t *testing.T, address, query string) {
 	t.Helper()
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	waitUntil(t, func() error {
+	processtest.WaitUntil(t, func() error {
 		_, text := sendRequest(client, "http://"+address+"/api/v1/query?query="+url.QueryEscape(query), "")
 		var response struct{ Data struct{ Result []any } }
 		if err := json.Unmarshal([]byte(text), &response); err != nil || len(response.Data.Result) == 0 {
@@ -84,7 +85,7 @@ func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
 	program := findProgram(t, "prometheus")
 	d := startDeployment(t, "enable-fault-injection = true", 0)
 	address := d.startPrometheus(program)
-	for _, metric := range regexp.MustCompile(`fencetx_\w+`).FindAllString(readFile(t, prometheusDirectory+"alerts.yml"), -1) {
+	for _, metric := range regexp.MustCompile(`fencetx_\w+`).FindAllString(processtest.ReadFile(t, prometheusDirectory+"alerts.yml"), -1) {
 		waitForSeries(t, address, "count(count by (instance) ("+metric+")) == 3")
 	}
 	// Other programs may be filling the disk or starving the nodes.
@@ -96,7 +97,7 @@ func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
 	}
 	d.runAsOperator(0, "fault", "clock", "--step", "1h")
 	waitForAlert("ClockInDoubt", fmt.Sprintf("instance=%q", d.nodes[0].address))
-	checkContains(t, d.runAsOperator(1, "status", "--check"), "degraded")
+	processtest.CheckContains(t, d.runAsOperator(1, "status", "--check"), "degraded")
 
 	d.signalNode(0, syscall.SIGKILL)
 	waitForAlert("NodeUnreachable", fmt.Sprintf("instance=%q", d.nodes[0].address))

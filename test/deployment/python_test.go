@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // refusedCopyScript fails unless a last attempt that is overloaded has an unknown outcome.
@@ -39,7 +41,7 @@ func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
 	d := startDeployment(t, "", 0)
 	runExample := func(expectedCode int, token string, arguments ...string) string {
 		t.Helper()
-		command := exec.CommandContext(newWaitContext(t), python, "../../examples/python/book.py", "--ca-file", d.getCAFile(),
+		command := exec.CommandContext(processtest.NewWaitContext(t), python, "../../examples/python/book.py", "--ca-file", d.getCAFile(),
 			"--token-file", d.getTokenFile(token), "--address", d.nodes[0].address, "--address", d.nodes[1].address, "--timeout", "50")
 		command.Args = append(command.Args, arguments...)
 		command.Env = append(os.Environ(), "PYTHONPATH="+stubDirectory, "no_grpc_proxy=127.0.0.1", "PYTHONUTF8=1", "PYTHONIOENCODING=ascii")
@@ -50,12 +52,12 @@ func TestPythonExampleBooksOnceAcrossAFailover(t *testing.T) {
 		return string(output)
 	}
 	// The booking takes every slot, so a second execution would be rejected.
-	checkContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "booking bk-1: committed")
-	checkContains(t, runExample(1, "operator", "bk-2", "hamburg", "V1", "1"), "not booked")
-	checkContains(t, runExample(0, "application", "Gdańsk", "antwerp", "V1", "1"), "committed")
+	processtest.CheckContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "booking bk-1: committed")
+	processtest.CheckContains(t, runExample(1, "operator", "bk-2", "hamburg", "V1", "1"), "not booked")
+	processtest.CheckContains(t, runExample(0, "application", "Gdańsk", "antwerp", "V1", "1"), "committed")
 	d.stopNode(0)
-	checkContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "committed (repeat)")
-	checkContains(t, runExample(4, "application", "bk-2", "hamburg", "V1", "1"), "REJECTION_CAUSE_SOLD_OUT")
+	processtest.CheckContains(t, runExample(0, "application", "bk-1", "hamburg", "V1", "1000000"), "committed (repeat)")
+	processtest.CheckContains(t, runExample(4, "application", "bk-2", "hamburg", "V1", "1"), "REJECTION_CAUSE_SOLD_OUT")
 	d.signalNode(1, syscall.SIGKILL)
-	checkContains(t, runExample(5, "application", "bk-3", "hamburg", "V1", "1", "--timeout", "0.3"), "outcome unknown")
+	processtest.CheckContains(t, runExample(5, "application", "bk-3", "hamburg", "V1", "1", "--timeout", "0.3"), "outcome unknown")
 }

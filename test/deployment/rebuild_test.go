@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func (d *deployment) getDataDirectory(index int) string {
 	node, err := config.LoadNode(d.nodes[index].getConfigPath())
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	return node.DataDirectory
 }
 
@@ -19,7 +20,7 @@ func (d *deployment) getDataDirectory(index int) string {
 func (d *deployment) wipeNodes(indexes ...int) {
 	for _, index := range indexes {
 		d.crashNode(index)
-		checkNoError(d.t, os.RemoveAll(d.getDataDirectory(index)))
+		processtest.RequireNoError(d.t, os.RemoveAll(d.getDataDirectory(index)))
 	}
 }
 
@@ -35,10 +36,10 @@ func TestInstanceCreatedBesideAddedNode(t *testing.T) {
 	d.waitForStatusText("node-0 does not know the running node with ID 4")
 	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "2s")
 	d.runAsOperator(1, "status", "--check")
-	checkContains(t, d.runAsOperator(3, "bootstrap", "--timeout", "3s"), "current cluster.toml")
+	processtest.CheckContains(t, d.runAsOperator(3, "bootstrap", "--timeout", "3s"), "current cluster.toml")
 
 	d.crashNode(added)
-	checkContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
+	processtest.CheckContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
 	d.waitUntilHealthy(0, 3)
 }
 
@@ -56,7 +57,7 @@ func TestInstanceCreatedFromOutdatedFile(t *testing.T) {
 	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "2s")
 	for index := range sites {
 		d.crashNode(index)
-		if identity := readFile(t, filepath.Join(d.getDataDirectory(index), "identity.json")); strings.Contains(identity, "nonce") {
+		if identity := processtest.ReadFile(t, filepath.Join(d.getDataDirectory(index), "identity.json")); strings.Contains(identity, "nonce") {
 			t.Fatalf("node-%d has the identity %s, expected no instance", index, identity)
 		}
 	}
@@ -69,14 +70,14 @@ func TestLeaderServesBesideUnknownNode(t *testing.T) {
 	for index := range sites {
 		d.crashNode(index)
 		copies = append(copies, t.TempDir())
-		checkNoError(t, os.CopyFS(copies[index], os.DirFS(d.getDataDirectory(index))))
+		processtest.RequireNoError(t, os.CopyFS(copies[index], os.DirFS(d.getDataDirectory(index))))
 		d.startNode(index, "1")
 	}
 	d.addNode("add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilHealthy(0, 4)
 	d.wipeNodes(0, 1, 2)
 	for index := range sites {
-		checkNoError(t, os.CopyFS(d.getDataDirectory(index), os.DirFS(copies[index])))
+		processtest.RequireNoError(t, os.CopyFS(d.getDataDirectory(index), os.DirFS(copies[index])))
 		d.startNode(index, "1")
 	}
 	d.waitForStatusText("node-0 does not know the running node with ID 4")
@@ -88,15 +89,15 @@ func TestRebuiltClusterNeedsNoRemovedNode(t *testing.T) {
 	t.Parallel()
 	recordCommand := []string{"topology", "remove-node", "node-3"}
 	d := startDeployment(t, "", 1)
-	checkContains(t, d.runAsOperator(0, "bootstrap"), "Nothing was changed")
-	checkContains(t, d.runTopology(0, 0, "remove-node", "node-3"), "repeat the command with --deployment-dir")
-	checkContains(t, d.runAsOperator(0, recordCommand...), "repeat the command with --deployment-dir")
+	processtest.CheckContains(t, d.runAsOperator(0, "bootstrap"), "Nothing was changed")
+	processtest.CheckContains(t, d.runTopology(0, 0, "remove-node", "node-3"), "repeat the command with --deployment-dir")
+	processtest.CheckContains(t, d.runAsOperator(0, recordCommand...), "repeat the command with --deployment-dir")
 	d.runAsOperator(0, append(recordCommand, "--deployment-dir", d.directory)...)
 	d.wipeNodes(0, 1, 2, 3)
 	for index := range sites {
-		writeFile(t, filepath.Join(d.nodes[index].directory, "cluster.toml"), readFile(t, filepath.Join(d.directory, "cluster.toml")))
+		writeFile(t, filepath.Join(d.nodes[index].directory, "cluster.toml"), processtest.ReadFile(t, filepath.Join(d.directory, "cluster.toml")))
 		d.startNode(index, "1")
 	}
-	checkContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
+	processtest.CheckContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
 	d.waitUntilHealthy(0, 3)
 }

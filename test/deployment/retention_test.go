@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func TestPruneKeysNeedsOperatorRightAndMinimumAge(t *testing.T) {
@@ -18,25 +19,26 @@ func TestPruneKeysNeedsOperatorRightAndMinimumAge(t *testing.T) {
 	d := startDeployment(t, stableLeaderTuning, 0)
 	runPrune := func(expectedCode int, right, age string) string {
 		t.Helper()
-		return runCommand(t, expectedCode, "prune-keys", "--older-than", age, "--url", d.getURL(0), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile(right))
+		return runCommand(t, expectedCode, "prune-keys", "--older-than", age, "--url", d.getURL(0), "--ca-file",
+			d.getCAFile(), "--token-file", d.getTokenFile(right))
 	}
-	checkContains(t, runPrune(0, "operator", "720h"), "Deleted 0 idempotency keys")
-	checkContains(t, runPrune(2, "operator", "720s"), "below the minimum")
-	checkContains(t, runPrune(1, "application", "720h"), "operator")
+	processtest.CheckContains(t, runPrune(0, "operator", "720h"), "Deleted 0 idempotency keys")
+	processtest.CheckContains(t, runPrune(2, "operator", "720s"), "below the minimum")
+	processtest.CheckContains(t, runPrune(1, "application", "720h"), "operator")
 }
 
 func TestRetentionAndIncrementalBackups(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, stableLeaderTuning+"[retention]\nfreight-rejections = '8s'\n", 0)
-	ctx, client := newWaitContext(t), freight.NewClient(d.dialNode(0, "application"))
+	ctx, client := processtest.NewWaitContext(t), freight.NewClient(d.dialNode(0, "application"))
 	archiveDirectory, backupDirectory := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "backups")
 	cancelled, rejected := newBooking(1), newBooking(2)
 	cancelled.ID, rejected.ID = "01500000-0000-7000-8000-000000000001", "01500000-0000-7000-8000-000000000002"
 	rejected.Slots[0].Count = initialQuantity + 1
 	_, bookErr := client.Book(ctx, cancelled)
 	_, cancelErr := client.Cancel(ctx, cancelled.ID)
-	checkNoError(t, errors.Join(bookErr, cancelErr))
-	waitUntil(t, func() error {
+	processtest.RequireNoError(t, errors.Join(bookErr, cancelErr))
+	processtest.WaitUntil(t, func() error {
 		if result, err := client.Book(ctx, rejected); !errors.Is(err, fencetx.ErrIDExpired) {
 			return fmt.Errorf("the rejected booking has the status %s and error %v, expected an expired ID", result.Status, err)
 		}
@@ -44,26 +46,26 @@ func TestRetentionAndIncrementalBackups(t *testing.T) {
 	})
 
 	var first, second fencetx.BackupSummary
-	checkNoError(t, json.Unmarshal([]byte(d.runAsOperator(0, "backup", "--json", "--incremental", backupDirectory)), &first))
-	checkContains(t, d.runAsOperator(2, "archive", archiveDirectory), "--older-than")
-	checkContains(t, d.runAsOperator(2, "free", "--older-than", "1d", freight.BookingRule), "directory")
-	checkContains(t, d.runAsOperator(0, "archive", "--older-than", "1d", "--dry-run", archiveDirectory), "bookings: 1 finished, 0 deleted")
-	checkContains(t, d.runAsOperator(0, "archive", "--older-than", "1d", archiveDirectory), "bookings: 1 finished")
-	checkContains(t, runCommand(t, 0, "check-archive", archiveDirectory), "checked 1 files: 1 records")
+	processtest.RequireNoError(t, json.Unmarshal([]byte(d.runAsOperator(0, "backup", "--json", "--incremental", backupDirectory)), &first))
+	processtest.CheckContains(t, d.runAsOperator(2, "archive", archiveDirectory), "--older-than")
+	processtest.CheckContains(t, d.runAsOperator(2, "free", "--older-than", "1d", freight.BookingRule), "directory")
+	processtest.CheckContains(t, d.runAsOperator(0, "archive", "--older-than", "1d", "--dry-run", archiveDirectory), "bookings: 1 finished, 0 deleted")
+	processtest.CheckContains(t, d.runAsOperator(0, "archive", "--older-than", "1d", archiveDirectory), "bookings: 1 finished")
+	processtest.CheckContains(t, runCommand(t, 0, "check-archive", archiveDirectory), "checked 1 files: 1 records")
 	checkResponse(t, http.StatusForbidden, d.newHTTPClient("application"), d.getURL(0)+"/fencetx.v1.TransactionService/RaiseFloor", "{}")
 
-	checkNoError(t, json.Unmarshal([]byte(d.runAsOperator(0, "backup", "--json", "--incremental", backupDirectory)), &second))
+	processtest.RequireNoError(t, json.Unmarshal([]byte(d.runAsOperator(0, "backup", "--json", "--incremental", backupDirectory)), &second))
 	if second.BaseID != first.ID || second.RemovalCount == 0 {
 		t.Errorf("the second backup is %+v, expected removals from %s", second, first.ID)
 	}
 	firstTime, _ := first.CreatedAt.MarshalText()
-	checkContains(t, runCommand(t, 0, "restore", "--list", backupDirectory), second.ID)
+	processtest.CheckContains(t, runCommand(t, 0, "restore", "--list", backupDirectory), second.ID)
 	for at, expectedID := range map[string]string{"": second.ID, first.ID: first.ID, string(firstTime): first.ID} {
-		checkContains(t, runCommand(t, 0, "restore", "--check", "--at", at, backupDirectory), expectedID)
+		processtest.CheckContains(t, runCommand(t, 0, "restore", "--check", "--at", at, backupDirectory), expectedID)
 	}
-	checkContains(t, runCommand(t, 2, "restore", "--check", "--at", "2020-01-01T00:00:00Z", backupDirectory), "none of the 2 backups")
+	processtest.CheckContains(t, runCommand(t, 2, "restore", "--check", "--at", "2020-01-01T00:00:00Z", backupDirectory), "none of the 2 backups")
 	paths, _ := filepath.Glob(filepath.Join(backupDirectory, "*"))
-	checkNoError(t, os.Remove(paths[0]))
-	checkContains(t, runCommand(t, 2, "restore", "--check", backupDirectory), "missing")
-	checkContains(t, runCommand(t, 2, "restore", "--check", paths[1]), "missing")
+	processtest.RequireNoError(t, os.Remove(paths[0]))
+	processtest.CheckContains(t, runCommand(t, 2, "restore", "--check", backupDirectory), "missing")
+	processtest.CheckContains(t, runCommand(t, 2, "restore", "--check", paths[1]), "missing")
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func checkRevokedRequests(d *deployment) {
@@ -15,19 +17,19 @@ func checkRevokedRequests(d *deployment) {
 	const body = `{"waitMs": 60000, "partition": 255, "partitionCount": 256}`
 	connection := d.sendText(fmt.Sprintf("POST %sReadChanges HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\n"+
 		"Connect-Timeout-Ms: 120000\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", freightPath, d.getToken("billing"), len(body), body))
-	checkNoError(d.t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
+	processtest.RequireNoError(d.t, connection.SetDeadline(time.Now().Add(2*processtest.WaitTimeout)))
 	reader := bufio.NewReader(connection)
 	readResponse := func() string {
 		response, err := http.ReadResponse(reader, nil)
-		checkNoError(d.t, err)
+		processtest.RequireNoError(d.t, err)
 		text, err := io.ReadAll(response.Body)
-		checkNoError(d.t, err)
-		checkNoError(d.t, response.Body.Close())
+		processtest.RequireNoError(d.t, err)
+		processtest.RequireNoError(d.t, response.Body.Close())
 		return response.Status + string(text)
 	}
-	checkContains(d.t, readResponse(), "100 Continue")
+	processtest.CheckContains(d.t, readResponse(), "100 Continue")
 	d.changeClients("revoke", "billing")
-	checkContains(d.t, readResponse(), "credential was revoked")
+	processtest.CheckContains(d.t, readResponse(), "credential was revoked")
 
 	d.issueToken("billing", "application")
 	checkResponse(d.t, http.StatusNotFound, d.newHTTPClient("billing"), d.getURL(1)+freightPath+"CommitHold", fmt.Sprintf(`{"holdId": %q}`, holdID))

@@ -15,13 +15,14 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 const adminPath = "/fencetx.admin.v1.AdminService/"
 
 func (d *deployment) newTLSConfig() *tls.Config {
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(readFile(d.t, d.getCAFile())))
+	roots.AppendCertsFromPEM([]byte(processtest.ReadFile(d.t, d.getCAFile())))
 	return &tls.Config{RootCAs: roots}
 }
 
@@ -30,7 +31,7 @@ func (d *deployment) newHTTP2Client() *http.Client {
 	transport := &http.Transport{TLSClientConfig: d.newTLSConfig(), Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP2(true)
 	d.t.Cleanup(transport.CloseIdleConnections)
-	return &http.Client{Transport: transport, Timeout: waitTimeout}
+	return &http.Client{Transport: transport, Timeout: processtest.WaitTimeout}
 }
 
 func TestAuthenticatedCluster(t *testing.T) {
@@ -77,18 +78,18 @@ func checkEndpointRights(d *deployment) {
 			checkResponse(d.t, expected, d.newHTTPClient(strings.TrimPrefix(name, "none")), d.getURL(0)+endpoint.path, endpoint.body)
 		}
 	}
-	checkContains(d.t, checkResponse(d.t, http.StatusFound, d.newHTTPClient("operator"), d.getURL(0), ""), dashboard.Path)
+	processtest.CheckContains(d.t, checkResponse(d.t, http.StatusFound, d.newHTTPClient("operator"), d.getURL(0), ""), dashboard.Path)
 	checkResponse(d.t, http.StatusUnauthorized, d.newHTTPClient(""), d.getURL(0)+"/metrics", "", "Authorization", "Bearer fencetx_unknown")
 	checkResponse(d.t, http.StatusForbidden, d.newHTTPClient("application"), d.getURL(0)+transactionPath+"Run", `{"procedure": "fencetx.operator.any"}`)
 
-	_, err := freight.NewClient(d.dialNode(0, "operator")).Book(newWaitContext(d.t), newBooking(1))
+	_, err := freight.NewClient(d.dialNode(0, "operator")).Book(processtest.NewWaitContext(d.t), newBooking(1))
 	checkErrorIs(d.t, err, fencetx.ErrPermissionDenied)
 	for _, config := range []fencetx.ClientConfig{
 		{URLs: []string{d.getURL(0)}, CAFile: d.getCAFile(), Token: "fencetx_unknown"},
 		{URLs: []string{d.getURL(0)}, TLS: &tls.Config{RootCAs: x509.NewCertPool()}, Token: d.getToken("application")},
 		{URLs: []string{"http://" + d.nodes[0].address}, Token: d.getToken("application")},
 	} {
-		_, err := fencetx.Dial(newWaitContext(d.t), config)
+		_, err := fencetx.Dial(processtest.NewWaitContext(d.t), config)
 		checkErrorIs(d.t, err, fencetx.ErrUnauthenticated)
 	}
 }
@@ -96,21 +97,23 @@ func checkEndpointRights(d *deployment) {
 func checkBrowsers(d *deployment) {
 	browser, url := d.newHTTP2Client(), d.getURL(0)
 	response, err := browser.Get(url + dashboard.Path)
-	checkNoError(d.t, err)
-	checkNoError(d.t, response.Body.Close())
-	checkContains(d.t, response.Header.Get("WWW-Authenticate"), "Basic")
+	processtest.RequireNoError(d.t, err)
+	processtest.RequireNoError(d.t, response.Body.Close())
+	processtest.CheckContains(d.t, response.Header.Get("WWW-Authenticate"), "Basic")
 	login := "Basic " + base64.StdEncoding.EncodeToString([]byte("anyone:"+d.getToken("operator")))
 	checkResponse(d.t, http.StatusOK, browser, url+dashboard.Path, "", "Authorization", login, "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document")
 	// A browser attaches a saved login to the requests of any page.
-	checkResponse(d.t, http.StatusForbidden, browser, url+dashboard.Path, "", "Authorization", login, "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "iframe")
-	checkResponse(d.t, http.StatusForbidden, browser, url+"/debug/pprof/heap", "", "Authorization", login, "Sec-Fetch-Site", "same-site", "Sec-Fetch-Dest", "document")
+	checkResponse(d.t, http.StatusForbidden, browser, url+dashboard.Path, "", "Authorization", login, "Sec-Fetch-Site",
+		"cross-site", "Sec-Fetch-Dest", "iframe")
+	checkResponse(d.t, http.StatusForbidden, browser, url+"/debug/pprof/heap", "", "Authorization", login,
+		"Sec-Fetch-Site", "same-site", "Sec-Fetch-Dest", "document")
 	checkResponse(d.t, http.StatusForbidden, browser, url+adminPath+"InjectLinkFault", "{}", "Authorization", login, "Sec-Fetch-Site", "cross-site")
 }
 
 func checkNodeImpersonation(d *deployment) {
 	// The certificate of a client port has the same CA as a node's, but no identity.
 	serverKeyPair, err := tls.LoadX509KeyPair(filepath.Join(d.nodes[1].directory, "server.pem"), filepath.Join(d.nodes[1].directory, "server-key.pem"))
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	for _, certificates := range [][]tls.Certificate{nil, {serverKeyPair}} {
 		transport := &http.Transport{TLSClientConfig: &tls.Config{ServerName: "node.fencetx.internal", InsecureSkipVerify: true, Certificates: certificates}}
 		for _, address := range []string{d.nodes[0].address, d.nodes[0].peerAddress} {
@@ -121,7 +124,7 @@ func checkNodeImpersonation(d *deployment) {
 
 func checkHandleOwnership(d *deployment) {
 	d.issueToken("other", "application")
-	owner, other, ctx := d.newHTTPClient("application"), d.newHTTPClient("other"), newWaitContext(d.t)
+	owner, other, ctx := d.newHTTPClient("application"), d.newHTTPClient("other"), processtest.NewWaitContext(d.t)
 	otherClient := d.dialNode(2, "other")
 	for _, method := range []string{"CommitHold", "AbortHold"} {
 		holdID := d.openHold(0, "application", method)
@@ -130,7 +133,8 @@ func checkHandleOwnership(d *deployment) {
 			checkResponse(d.t, http.StatusNotFound, other, d.getURL(0)+freightPath+"CommitHold", holdRequest)
 			checkResponse(d.t, http.StatusNotFound, other, d.getURL(1)+freightPath+"AbortHold", holdRequest)
 			checkResponse(d.t, http.StatusNotFound, other, d.getURL(1)+transactionPath+"GetOutcome", handleRequest)
-			checkContains(d.t, checkResponse(d.t, http.StatusOK, other, d.getURL(1)+freightPath+"KeepAlive", fmt.Sprintf(`{"holdIds": [%q]}`, holdID)), "is unknown")
+			processtest.CheckContains(d.t,
+				checkResponse(d.t, http.StatusOK, other, d.getURL(1)+freightPath+"KeepAlive", fmt.Sprintf(`{"holdIds": [%q]}`, holdID)), "is unknown")
 			_, err := freight.NewClient(otherClient).CommitHold(ctx, holdID)
 			checkErrorIs(d.t, err, fencetx.ErrNotFound)
 		}
@@ -145,9 +149,9 @@ func checkHandleOwnership(d *deployment) {
 }
 
 func checkRecordProtection(d *deployment) {
-	client, ctx := d.dialNode(0, "application"), newWaitContext(d.t)
+	client, ctx := d.dialNode(0, "application"), processtest.NewWaitContext(d.t)
 	session, err := client.Begin(ctx)
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	for _, key := range []fencetx.Key{freight.GetVoyageKey("hamburg", "V1"), freight.GetBookingKey("any"), getCountKey("hamburg")} {
 		checkErrorIs(d.t, session.PutCounter(ctx, key, 1), fencetx.ErrPermissionDenied)
 		_, err := session.Get(ctx, key)
@@ -171,25 +175,25 @@ func checkRecordProtection(d *deployment) {
 		_, err = client.ReadFeed(ctx, fencetx.FeedRequest{}, topics...)
 		checkErrorIs(d.t, err, fencetx.ErrPermissionDenied)
 		_, err = d.dialNode(0, "operator").ReadFeed(ctx, fencetx.FeedRequest{}, topics...)
-		checkNoError(d.t, err)
+		processtest.RequireNoError(d.t, err)
 	}
 	_, err = freight.NewClient(client).ReadChanges(ctx, fencetx.FeedRequest{})
-	checkNoError(d.t, err)
-	checkNoError(d.t, session.Put(ctx, fencetx.Key{Name: freightservice.PublicRecordPrefix + "note"}, []byte("text")))
+	processtest.RequireNoError(d.t, err)
+	processtest.RequireNoError(d.t, session.Put(ctx, fencetx.Key{Name: freightservice.PublicRecordPrefix + "note"}, []byte("text")))
 	_, err = session.Commit(ctx)
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 }
 
 func checkRevocation(d *deployment) {
 	d.issueToken("temporary", "application")
-	revoked, kept, ctx := d.dialNode(0, "temporary"), d.dialNode(0, "application"), newWaitContext(d.t)
+	revoked, kept, ctx := d.dialNode(0, "temporary"), d.dialNode(0, "application"), processtest.NewWaitContext(d.t)
 	revokedHTTP := d.newHTTPClient("temporary")
 	_, err := sleepForByte.Run(ctx, revoked, []byte{0})
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 
 	writeFile(d.t, filepath.Join(d.nodes[0].directory, "clients.toml"), "")
-	waitUntil(d.t, func() error {
-		if !strings.Contains(readFile(d.t, d.nodes[0].getLogPath()), "the clients file is invalid") {
+	processtest.WaitUntil(d.t, func() error {
+		if !strings.Contains(processtest.ReadFile(d.t, d.nodes[0].getLogPath()), "the clients file is invalid") {
 			return errors.New("the node has not reported the truncated clients file")
 		}
 		return nil
@@ -197,7 +201,7 @@ func checkRevocation(d *deployment) {
 	checkResponse(d.t, http.StatusOK, revokedHTTP, d.getURL(0)+freightPath+"Quote", "{}")
 
 	d.changeClients("revoke", "temporary")
-	waitUntil(d.t, func() error {
+	processtest.WaitUntil(d.t, func() error {
 		if _, err := sleepForByte.Run(ctx, revoked, []byte{0}); !errors.Is(err, fencetx.ErrUnauthenticated) {
 			return fmt.Errorf("the revoked client got: %v", err)
 		}
@@ -205,7 +209,7 @@ func checkRevocation(d *deployment) {
 	})
 	checkResponse(d.t, http.StatusUnauthorized, revokedHTTP, d.getURL(0)+freightPath+"Quote", "{}")
 	_, err = sleepForByte.Run(ctx, kept, []byte{0}, fencetx.WithMaxAttempts(1))
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 }
 
 func checkCommands(d *deployment) {
@@ -224,18 +228,19 @@ func checkCommands(d *deployment) {
 	writeFile(t, inventoryPath, "kind,site,id,quantity\nvoyage,hamburg,V2,5\n")
 	run(0, "load", inventoryPath, application)
 	book := []string{"book", "--id", "from-command", "--slot", "hamburg:V2:1", "--payment", "hamburg:C1:1"}
-	checkContains(t, run(1, append(book, operator, application)...), `client "operator" does not have the right "application"`)
+	processtest.CheckContains(t, run(1, append(book, operator, application)...), `client "operator" does not have the right "application"`)
 	run(0, append(book, "FENCETX_TOKEN_FILE="+d.getTokenFile("application"))...)
-	checkContains(t, run(0, "status", "--check", operator), "3 of 3 reachable")
+	processtest.CheckContains(t, run(0, "status", "--check", operator), "3 of 3 reachable")
 	if output := run(0, "transactions", "--json", operator); !strings.Contains(output, `"unreachableCount":0`) {
 		t.Errorf("transactions: %s", output)
 	}
 	run(0, "fault", "heal", operator)
-	checkContains(t, run(0, "bench", "--rate=20", "--duration=1s", "--records-per-site=100", "--json", "--token-file", d.getTokenFile("bench")), `"verified":true`)
+	processtest.CheckContains(t,
+		run(0, "bench", "--rate=20", "--duration=1s", "--records-per-site=100", "--json", "--token-file", d.getTokenFile("bench")), `"verified":true`)
 
-	checkContains(t, run(1, "status"), "--token-file")
-	checkContains(t, run(2, "status", "--token-file", d.getCAFile()), "does not hold exactly one token")
-	checkContains(t, run(2, "status", "--token-file", d.getToken("operator")), "is itself a token")
-	checkContains(t, runCommand(t, 1, append(book, application, "--url", d.getURL(1))...), "--ca-file")
-	checkContains(t, runCommand(t, 1, append(book, application, "--url", d.nodes[1].address)...), "use https://")
+	processtest.CheckContains(t, run(1, "status"), "--token-file")
+	processtest.CheckContains(t, run(2, "status", "--token-file", d.getCAFile()), "does not hold exactly one token")
+	processtest.CheckContains(t, run(2, "status", "--token-file", d.getToken("operator")), "is itself a token")
+	processtest.CheckContains(t, runCommand(t, 1, append(book, application, "--url", d.getURL(1))...), "--ca-file")
+	processtest.CheckContains(t, runCommand(t, 1, append(book, application, "--url", d.nodes[1].address)...), "use https://")
 }

@@ -15,12 +15,14 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // runTopology runs a subcommand of `topology` at the node with the given index.
 func (d *deployment) runTopology(index, expectedCode int, arguments ...string) string {
 	d.t.Helper()
-	return runCommand(d.t, expectedCode, slices.Concat([]string{"topology", "--url", d.getURL(index), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile("operator")}, arguments)...)
+	return runCommand(d.t, expectedCode,
+		slices.Concat([]string{"topology", "--url", d.getURL(index), "--ca-file", d.getCAFile(), "--token-file", d.getTokenFile("operator")}, arguments)...)
 }
 
 // runAddCommand runs add-node or add-site for node-INDEX, with the addresses of n.
@@ -34,8 +36,8 @@ func (d *deployment) runAddCommand(expectedCode, index int, n *node, arguments .
 func (d *deployment) newAddedNode(index int) *node {
 	d.t.Helper()
 	ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: d.t.TempDir(), SiteCount: len(sites)})
-	checkNoError(d.t, err)
-	d.t.Cleanup(func() { checkNoError(d.t, ports.Close()) })
+	processtest.RequireNoError(d.t, err)
+	d.t.Cleanup(func() { processtest.RequireNoError(d.t, ports.Close()) })
 	member := ports.Config.Sites[0].Nodes[0]
 	// The directory must outlive the process, which the deployment's cleanup ends.
 	return &node{address: member.ClientAddress, peerAddress: member.PeerAddress, directory: filepath.Join(d.directory, "..", fmt.Sprint("host-", index))}
@@ -47,7 +49,7 @@ func (d *deployment) addNode(arguments ...string) int {
 	index := len(d.nodes)
 	n := d.newAddedNode(index)
 	d.runAddCommand(0, index, n, arguments...)
-	checkNoError(d.t, os.CopyFS(n.directory, os.DirFS(filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index)))))
+	processtest.RequireNoError(d.t, os.CopyFS(n.directory, os.DirFS(filepath.Join(d.directory, "nodes", fmt.Sprint("node-", index)))))
 	d.nodes = append(d.nodes, n)
 	d.startNode(index, "1")
 	return index
@@ -56,7 +58,7 @@ func (d *deployment) addNode(arguments ...string) int {
 func (d *deployment) waitUntilHealthy(index, expectedNodeCount int) {
 	d.t.Helper()
 	client := admin.NewClientWith(d.newHTTPClient("operator"), d.getURL(index))
-	waitUntil(d.t, func() error {
+	processtest.WaitUntil(d.t, func() error {
 		status, err := client.GetClusterStatus(d.t.Context())
 		if err == nil && (!status.IsHealthy || len(status.Nodes) != expectedNodeCount) {
 			return fmt.Errorf("%d nodes answer; unreachable: %v; recovering: %v", len(status.Nodes), status.UnreachableNodes, status.RecoveringReplicas)
@@ -73,14 +75,14 @@ func TestReplacementOfEveryNodeLosesNoBookingAndNoHold(t *testing.T) {
 	for _, site := range sites {
 		d.addNode("add-node", "--site", site)
 	}
-	checkContains(t, d.runTopology(0, 0, "rebalance"), "Requested: move a replica")
+	processtest.CheckContains(t, d.runTopology(0, 0, "rebalance"), "Requested: move a replica")
 	d.waitUntilSettled()
-	checkContains(t, d.runTopology(3, 0, "rebalance"), "Done after 0 changes")
+	processtest.CheckContains(t, d.runTopology(3, 0, "rebalance"), "Done after 0 changes")
 	for index := range sites {
 		d.runTopology(index, 0, "remove-node", fmt.Sprint("node-", index))
 		d.waitForStatus(index, "/readyz", http.StatusServiceUnavailable)
 		d.signalNode(index, syscall.SIGTERM)
-		checkNoError(t, d.waitForExit(index))
+		processtest.RequireNoError(t, d.waitForExit(index))
 	}
 	d.waitUntilHealthy(3, 3)
 	l.stopWorkers()
@@ -98,7 +100,7 @@ func TestReplacementOfEveryNodeLosesNoBookingAndNoHold(t *testing.T) {
 	d.waitUntilHealthy(3, 3)
 	l.checkState(d.dialNode(3, "application"))
 	runCommand(t, 0, "init", d.topologyPath, "--deployment-dir", d.directory)
-	checkContains(t, readFile(t, filepath.Join(d.directory, "nodes", "node-3", "cluster.toml")), "node-5")
+	processtest.CheckContains(t, processtest.ReadFile(t, filepath.Join(d.directory, "nodes", "node-3", "cluster.toml")), "node-5")
 }
 
 func TestFailedMachineIsReplaced(t *testing.T) {
@@ -106,15 +108,15 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	d := startDeployment(t, "", 0)
 	l := &load{t: t, visitCounts: map[string]int64{}, versionCounts: map[string]int{}}
 	client := d.dialNode(1, "application")
-	checkNoError(t, l.runBooking(newWaitContext(t), client, 1))
+	processtest.RequireNoError(t, l.runBooking(processtest.NewWaitContext(t), client, 1))
 	for number := range sites {
-		checkNoError(t, l.runVisit(newWaitContext(t), client, number))
+		processtest.RequireNoError(t, l.runVisit(processtest.NewWaitContext(t), client, number))
 	}
 	// Node 0 leads the shard that stores the topology.
 	d.signalNode(0, syscall.SIGKILL)
 	_ = d.waitForExit(0) // The process was killed.
-	checkContains(t, d.runTopology(1, 2, "remove-node", "node-0"), "add its replacement first")
-	checkContains(t, d.runAddCommand(2, 3, d.nodes[2], "add-node", "--site", sites[0]), "are both")
+	processtest.CheckContains(t, d.runTopology(1, 2, "remove-node", "node-0"), "add its replacement first")
+	processtest.CheckContains(t, d.runAddCommand(2, 3, d.nodes[2], "add-node", "--site", sites[0]), "are both")
 	index := d.addNode("add-node", "--site", sites[0])
 	peerClient := d.newPeerClient(0)
 	checkResponse(t, http.StatusOK, peerClient, d.getURL(1)+"/metrics", "")
@@ -127,8 +129,8 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 
 	// The machine returns with the first topology on its disk, learns of its removal and serves no group.
 	d.startNode(0, "1")
-	waitUntil(t, func() error {
-		if !strings.Contains(readFile(t, d.nodes[0].getLogPath()), "this node is removed") {
+	processtest.WaitUntil(t, func() error {
+		if !strings.Contains(processtest.ReadFile(t, d.nodes[0].getLogPath()), "this node is removed") {
 			return fmt.Errorf("node-0 has not logged its removal")
 		}
 		return nil
@@ -139,8 +141,8 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "removed-server-certificate", violation)
 	// The freight service must not retry at a removed node until its caller's timeout, which is a day.
-	session, err := client.Begin(newWaitContext(t))
-	checkNoError(t, err)
+	session, err := client.Begin(processtest.NewWaitContext(t))
+	processtest.RequireNoError(t, err)
 	for method, body := range map[string]string{"GetBooking": `{"bookingId": "booking-1"}`,
 		"KeepAlive": fmt.Sprintf(`{"holdIds": [%q]}`, session.GetHandle()), "CommitHold": fmt.Sprintf(`{"holdId": %q}`, session.GetHandle())} {
 		expectedStatus := http.StatusServiceUnavailable
@@ -150,11 +152,11 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 		}
 		text := checkResponse(t, expectedStatus, d.newHTTPClient("application"), d.getURL(0)+"/fencetx.freight.v1.FreightService/"+method,
 			body, "Connect-Timeout-Ms", "86400000")
-		checkContains(t, text, "node-0 is removed from the cluster")
+		processtest.CheckContains(t, text, "node-0 is removed from the cluster")
 	}
 	// The replacement is one of every quorum.
 	d.signalNode(2, syscall.SIGKILL)
-	checkNoError(t, l.runBooking(newWaitContext(t), client, 2))
+	processtest.RequireNoError(t, l.runBooking(processtest.NewWaitContext(t), client, 2))
 	l.checkState(client)
 }
 
@@ -162,21 +164,22 @@ func TestAddedSiteTakesBookingsFromAConnectedClientAndIsInItsSnapshots(t *testin
 	t.Parallel()
 	const site = "bremen"
 	d := startDeployment(t, getPlannedChangeTuning(), 0)
-	l, client, operator, ctx := startLoad(d), d.dialNode(0, "application"), d.dialNode(0, "operator"), newWaitContext(t)
+	l, client, operator, ctx := startLoad(d), d.dialNode(0, "application"), d.dialNode(0, "operator"), processtest.NewWaitContext(t)
 	index := d.addNode("add-site", "--site", site, "--shards", "2", "--replica-sites", "hamburg,antwerp")
 	d.waitUntilSettled()
-	waitUntil(t, func() error {
+	processtest.WaitUntil(t, func() error {
 		if !slices.Contains(client.GetSites(), site) || !slices.Contains(operator.GetSites(), site) {
 			return fmt.Errorf("the clients know the sites %v and %v", client.GetSites(), operator.GetSites())
 		}
 		return nil
 	})
-	_, err := freight.NewClient(client).AdjustInventory(ctx, "new-site", []freight.Item{{Kind: freight.KindVoyage, Site: site, ID: "added-voyage", Quantity: 5}})
-	checkNoError(t, err)
+	_, err := freight.NewClient(client).AdjustInventory(ctx, "new-site",
+		[]freight.Item{{Kind: freight.KindVoyage, Site: site, ID: "added-voyage", Quantity: 5}})
+	processtest.RequireNoError(t, err)
 	booking := newBooking(int(l.lastNumber.Add(1)))
 	booking.Slots = append(booking.Slots, freight.SlotRequest{Site: site, Voyage: "added-voyage", Count: 2})
 	result, err := freight.NewClient(client).Book(ctx, booking)
-	checkNoError(t, l.recordBooking(booking.ID, result, err))
+	processtest.RequireNoError(t, l.recordBooking(booking.ID, result, err))
 	l.stopWorkers()
 
 	newClient := d.dialNode(index, "application")
@@ -186,11 +189,11 @@ func TestAddedSiteTakesBookingsFromAConnectedClientAndIsInItsSnapshots(t *testin
 		t.Errorf("quote = %+v, %v; expected 3 slots", quote, err)
 	}
 	snapshot, err := operator.OpenSnapshot(ctx)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	defer snapshot.Close()
 	recordCount := 0
 	for _, err := range snapshot.Scan(ctx, fencetx.Key{Site: site}) {
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		recordCount++
 	}
 	if recordCount == 0 {
@@ -204,10 +207,11 @@ func TestNodeThatNeverStartedItsSiteIsRemovable(t *testing.T) {
 		t.Run(removal[0], func(t *testing.T) {
 			t.Parallel()
 			ports, err := devcluster.NewLayout(devcluster.Options{DataDirectory: t.TempDir(), SiteCount: len(sites)})
-			checkNoError(t, err)
-			t.Cleanup(func() { checkNoError(t, ports.Close()) })
+			processtest.RequireNoError(t, err)
+			t.Cleanup(func() { processtest.RequireNoError(t, ports.Close()) })
 			d, member := startDeployment(t, "", 0), ports.Config.Sites[0].Nodes[0]
-			d.runAddCommand(0, 9, &node{address: member.ClientAddress, peerAddress: member.PeerAddress}, "add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
+			d.runAddCommand(0, 9, &node{address: member.ClientAddress, peerAddress: member.PeerAddress}, "add-site",
+				"--site", "bremen", "--replica-sites", "hamburg,antwerp")
 			if removal[0] == "remove-node" {
 				d.addNode("add-node", "--site", "bremen")
 			}
@@ -222,11 +226,11 @@ func TestAddNodeIsRepeatedAfterFailedWrite(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, "", 0)
 	n, path := d.newAddedNode(3), filepath.Join(d.directory, "nodes", "node-3")
-	checkNoError(t, os.WriteFile(path, nil, 0o600))
-	checkContains(t, d.runAddCommand(1, 3, n, "add-node", "--site", sites[0]), "node-3 is added, so repeat the command")
-	checkNoError(t, os.Remove(path))
+	processtest.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	processtest.CheckContains(t, d.runAddCommand(1, 3, n, "add-node", "--site", sites[0]), "node-3 is added, so repeat the command")
+	processtest.RequireNoError(t, os.Remove(path))
 	d.runAddCommand(0, 3, n, "add-node", "--site", sites[0])
-	checkContains(t, readFile(t, filepath.Join(path, "cluster.toml")), "node-3")
+	processtest.CheckContains(t, processtest.ReadFile(t, filepath.Join(path, "cluster.toml")), "node-3")
 }
 
 // After the restart every group waits for the evidence of the added node, which cannot start without its files.
@@ -240,13 +244,13 @@ func TestRepeatedAdditionNeedsNoTransaction(t *testing.T) {
 		d.crashNode(index)
 	}
 	directory := filepath.Join(d.directory, "nodes", fmt.Sprint("node-", added))
-	checkNoError(t, os.RemoveAll(directory))
+	processtest.RequireNoError(t, os.RemoveAll(directory))
 	for index := range sites {
 		d.startNode(index, "1")
 	}
 	d.waitForStatusText(fmt.Sprint("waiting for node-", added))
 	d.runAddCommand(0, added, d.nodes[added], arguments...)
-	readFile(t, filepath.Join(directory, "node.toml"))
+	processtest.ReadFile(t, filepath.Join(directory, "node.toml"))
 }
 
 // The transaction that commits a change takes several round trips from a node that is not the home of the first shard.
@@ -258,7 +262,7 @@ func TestSiteIsAddedOverLongRoundTrips(t *testing.T) {
 	d := startDeployment(t, "round-trips = '400ms'\nemulate-round-trips = true\n"+stableLeaderTuning, 0)
 	index := len(d.nodes)
 	d.runAddCommand(0, index, d.newAddedNode(index), "add-site", "--site", "bremen", "--replica-sites", "hamburg,antwerp")
-	waitUntil(t, func() error {
+	processtest.WaitUntil(t, func() error {
 		if clientSites := d.dialNode(0, "application").GetSites(); !slices.Contains(clientSites, "bremen") {
 			return fmt.Errorf("a new client knows the sites %v, expected bremen among them", clientSites)
 		}

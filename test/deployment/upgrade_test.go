@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 // load runs bookings, holds and visits through every node, and records what was acknowledged.
@@ -38,12 +39,12 @@ func startLoad(d *deployment) *load {
 		for _, operation := range []func(context.Context, *fencetx.Client, int) error{l.runBooking, l.runHold, l.runVisit} {
 			l.workers.Go(func() {
 				for !l.isStopping.Load() && !d.t.Failed() {
-					ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
+					ctx, cancel := context.WithTimeout(d.t.Context(), processtest.WaitTimeout)
 					if err := operation(ctx, client, int(l.lastNumber.Add(1))); err != nil {
 						d.t.Errorf("client of node %d: %v", index, err)
 					}
 					cancel()
-					time.Sleep(pollInterval)
+					time.Sleep(processtest.PollInterval)
 				}
 			})
 		}
@@ -100,7 +101,7 @@ func (l *load) runVisit(ctx context.Context, client *fencetx.Client, number int)
 
 func (l *load) waitForVersions(versions string) {
 	l.t.Helper()
-	waitUntil(l.t, func() error {
+	processtest.WaitUntil(l.t, func() error {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if l.versionCounts[versions] == 0 && !l.t.Failed() {
@@ -112,9 +113,9 @@ func (l *load) waitForVersions(versions string) {
 
 // checkState compares every record with the acknowledged operations.
 func (l *load) checkState(client *fencetx.Client) {
-	t, ctx := l.t, newWaitContext(l.t)
+	t, ctx := l.t, processtest.NewWaitContext(l.t)
 	stored, err := freight.NewClient(client).ReadBookings(ctx, l.bookingIDs)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	for index, booking := range stored {
 		if booking.Status != freight.StatusCommitted {
 			t.Errorf("%s has the status %v", l.bookingIDs[index], booking.Status)
@@ -122,8 +123,9 @@ func (l *load) checkState(client *fencetx.Client) {
 	}
 	count := int64(len(l.bookingIDs))
 	for index, site := range sites {
-		quote, err := freight.NewClient(client).Quote(ctx, freight.Query{Voyages: []freight.Record{{Site: site, ID: "V1"}}, Accounts: []freight.Record{{Site: site, ID: "C1"}}})
-		checkNoError(t, err)
+		quote, err := freight.NewClient(client).Quote(ctx,
+			freight.Query{Voyages: []freight.Record{{Site: site, ID: "V1"}}, Accounts: []freight.Record{{Site: site, ID: "C1"}}})
+		processtest.RequireNoError(t, err)
 		if quote.Voyages[0] != initialQuantity-count || index == 0 && quote.Accounts[0] != initialQuantity-count*bookingPrice {
 			t.Errorf("quote of %s after %d bookings = %+v", site, count, quote)
 		}
@@ -138,7 +140,8 @@ func (l *load) checkState(client *fencetx.Client) {
 func (d *deployment) openHold(index int, name, bookingID string) (holdID string) {
 	d.t.Helper()
 	var response struct{ HoldID string }
-	checkNoError(d.t, json.Unmarshal([]byte(checkResponse(d.t, http.StatusOK, d.newHTTPClient(name), d.getURL(index)+freightPath+"Hold", formatBooking(bookingID))), &response))
+	processtest.RequireNoError(d.t, json.Unmarshal([]byte(checkResponse(d.t, http.StatusOK, d.newHTTPClient(name),
+		d.getURL(index)+freightPath+"Hold", formatBooking(bookingID))), &response))
 	return response.HoldID
 }
 
@@ -150,7 +153,7 @@ func TestRollingUpgradeLosesNoBookingAndNoHold(t *testing.T) {
 	for index := range d.nodes {
 		client, booking := freight.NewClient(d.dialNode(index, "application")), newBooking(int(l.lastNumber.Add(1)))
 		hold, err := client.Hold(ctx, booking)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		d.signalNode(index, syscall.SIGTERM)
 		d.waitForStatus(index, "/readyz", http.StatusServiceUnavailable)
 
@@ -159,13 +162,13 @@ func TestRollingUpgradeLosesNoBookingAndNoHold(t *testing.T) {
 		time.Sleep(time.Second)
 		d.waitForStatus(index, "/livez", http.StatusOK)
 		result, err := client.CommitHold(ctx, hold.HoldID)
-		checkNoError(t, l.recordBooking(booking.ID, result, err))
-		checkNoError(t, d.waitForExit(index))
+		processtest.RequireNoError(t, l.recordBooking(booking.ID, result, err))
+		processtest.RequireNoError(t, d.waitForExit(index))
 		if ended, err := client.KeepAlive(ctx, []string{lateHoldID}); err != nil || len(ended) != 0 {
 			t.Errorf("the hold that node %d opened while draining: %v, %v", index, ended, err)
 		}
 		_, err = client.AbortHold(ctx, lateHoldID)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 
 		d.startNode(index, "2")
 		d.waitForStatus(index, "/readyz", http.StatusOK)
@@ -182,12 +185,12 @@ func TestDrainTimeoutAbortsAHoldThatStaysOpen(t *testing.T) {
 	d := startDeployment(t, stableLeaderTuning+"drain-timeout = '1s'", 0)
 	holdID, startTime := d.openHold(0, "application", "open"), time.Now()
 	d.signalNode(0, syscall.SIGTERM)
-	checkNoError(t, d.waitForExit(0))
+	processtest.RequireNoError(t, d.waitForExit(0))
 	if elapsed := time.Since(startTime); elapsed < time.Second {
 		t.Errorf("the node stopped after %s, before its drain-timeout", elapsed)
 	}
-	checkContains(t, readFile(t, d.nodes[0].getLogPath()), "transferring leadership")
-	_, err := freight.NewClient(d.dialNode(1, "application")).CommitHold(newWaitContext(t), holdID)
+	processtest.CheckContains(t, processtest.ReadFile(t, d.nodes[0].getLogPath()), "transferring leadership")
+	_, err := freight.NewClient(d.dialNode(1, "application")).CommitHold(processtest.NewWaitContext(t), holdID)
 	checkErrorIs(t, err, fencetx.ErrAborted)
 }
 
@@ -197,15 +200,15 @@ func TestLeadershipReturnsHomeOnlyAfterTheOpenHolds(t *testing.T) {
 	d := startDeployment(t, "[tuning]\ndrain-timeout = '200ms'\nelection-timeout = '450ms'", 1)
 	getCoordinator := func(holdID string) string {
 		handle, err := protocol.ParseHandle(holdID)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		return fmt.Sprint(handle.Transaction.Coordinator)
 	}
-	client, ctx := freight.NewClient(d.dialNode(3, "application")), newWaitContext(t)
+	client, ctx := freight.NewClient(d.dialNode(3, "application")), processtest.NewWaitContext(t)
 	// An open hold reserves the term, and the interim leader would then pass the next hold to another coordinator.
 	findCoordinator := func(bookingID string) string {
 		holdID := d.openHold(3, "application", bookingID)
 		_, err := client.AbortHold(ctx, holdID)
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		time.Sleep(time.Second) // The leader cancels the reservation with a later entry.
 		return getCoordinator(holdID)
 	}
@@ -215,13 +218,15 @@ func TestLeadershipReturnsHomeOnlyAfterTheOpenHolds(t *testing.T) {
 	const maxKillCount = 10
 	var hold freight.Result
 	for killCount := 1; ; killCount++ {
+		// The leadership can take 17 s to return after each kill, so one timeout cannot cover maxKillCount of them.
+		ctx = processtest.NewWaitContext(t)
 		d.signalNode(0, syscall.SIGKILL)
 		if d.waitForExit(0) == nil {
 			t.Fatal("the node survived SIGKILL")
 		}
 		var err error
 		hold, err = client.Hold(ctx, newBooking(killCount))
-		checkNoError(t, err)
+		processtest.RequireNoError(t, err)
 		if coordinator := getCoordinator(hold.HoldID); coordinator == homeCoordinator {
 			break
 		} else if killCount == maxKillCount {
@@ -242,6 +247,6 @@ func TestLeadershipReturnsHomeOnlyAfterTheOpenHolds(t *testing.T) {
 		d.openHold(0, "application", fmt.Sprint("meanwhile-", number))
 	}
 	_, err := client.CommitHold(ctx, hold.HoldID)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	d.waitUntilSettled()
 }

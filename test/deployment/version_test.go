@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 func (d *deployment) restartNode(index int, release string) {
@@ -25,25 +26,37 @@ func TestNodeChecksAndRaisesStoredClusterVersion(t *testing.T) {
 		return fmt.Sprintf(`{"active":%d,"required":%d,"checksum":%d}`, number, number, checksum)
 	}
 	d := startDeployment(t, "", 0)
-	checkContains(t, d.runAsOperator(0, "status", "--json"), fmt.Sprint(`"clusterVersion":`, version.Current))
+	processtest.CheckContains(t, d.runAsOperator(0, "status", "--json"), fmt.Sprint(`"clusterVersion":`, version.Current))
 	d.stopNode(2)
 	path := filepath.Join(d.getDataDirectory(2), "version.json")
 	writeFile(t, path, formatFile(version.Current+1))
 	output := runCommand(t, 1, "node", "--config", d.nodes[2].getConfigPath())
-	checkContains(t, output, fmt.Sprint("needs cluster version ", version.Current+1))
+	processtest.CheckContains(t, output, fmt.Sprint("needs cluster version ", version.Current+1))
 
 	writeFile(t, path, formatFile(4))
 	d.startNode(2, "1")
 	d.waitForStatus(2, "/readyz", http.StatusOK)
-	checkContains(t, readFile(t, path), formatFile(version.Current))
+	processtest.CheckContains(t, processtest.ReadFile(t, path), formatFile(version.Current))
 }
 
 // newPeerClient returns a client with the certificate of the node with the given index.
 func (d *deployment) newPeerClient(index int) *http.Client {
 	keyPair, err := tls.LoadX509KeyPair(filepath.Join(d.nodes[index].directory, "certificate.pem"), filepath.Join(d.nodes[index].directory, "key.pem"))
-	checkNoError(d.t, err)
+	processtest.RequireNoError(d.t, err)
 	peerTLS := &tls.Config{ServerName: "node.fencetx.internal", InsecureSkipVerify: true, Certificates: []tls.Certificate{keyPair}}
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: peerTLS}}
 	d.t.Cleanup(client.CloseIdleConnections)
 	return client
+}
+
+func TestStatusShowsEachApplicationVersion(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "", 0)
+	for index, release := range []string{"1", "2", "1"} {
+		d.startNode(index, release)
+	}
+	d.waitForStatusText("release-1, on 2 of 3 nodes: node-0, node-2")
+	d.waitForStatusText("release-2, on 1 of 3 nodes: node-1")
+	processtest.CheckContains(t, checkResponse(t, http.StatusOK, d.newHTTPClient("operator"), d.getURL(0)+adminPath+"GetOverview", "{}"), "release-2")
+	processtest.CheckContains(t, runCommand(t, 0, "version"), "application release-1")
 }

@@ -18,9 +18,10 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench"
 	"github.com/galloway-freight/fencetx/internal/verify"
 	"github.com/galloway-freight/fencetx/internal/verify/verifycli"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
-var childEnvironment = []string{"GOMAXPROCS=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0"}
+var childEnvironment = []string{"GOMAXPROCS=1", processtest.RaceDetectorVariable}
 
 // TestMain makes the test binary serve as the fencetx binary, so that the nodes share its race detector.
 func TestMain(m *testing.M) {
@@ -51,13 +52,6 @@ func runWithEnvironment(t *testing.T, environment []string, expectedCode int, ar
 	return output.Bytes(), diagnostics.String()
 }
 
-func checkNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	// Together the variants have every kind of fault.
@@ -85,7 +79,7 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 					FaultCounts map[string]int `json:"fault_counts"`
 				}
 			}
-			checkNoError(t, json.Unmarshal(stdout, &result))
+			processtest.RequireNoError(t, json.Unmarshal(stdout, &result))
 			for kind := range strings.SplitSeq(kinds, ",") {
 				if result.Details.FaultCounts[kind] == 0 {
 					t.Errorf("the faults %v lack %s", result.Details.FaultCounts, kind)
@@ -101,9 +95,10 @@ func TestParallelExecutorsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	path := filepath.Join(directory, "history.jsonl")
-	runWithEnvironment(t, []string{"GOMAXPROCS=3"}, 0, append(strings.Fields("bench --scenario faults --seed 1 --sites 4 --rtt 2ms-10ms --records-per-site 100 "+
-		"--rate 40 --scale 0.4 --warm-up 1s --duration 15s --tuning checkpoint-interval='1s' --tuning drain-timeout='1s' "+
-		"--tuning parallel-utilization=0.000001 --faults kill,drain,wipe,partition,disk-stall"), "--history", path, "--data-dir", directory)...)
+	runWithEnvironment(t, []string{"GOMAXPROCS=3"}, 0,
+		append(strings.Fields("bench --scenario faults --seed 1 --sites 4 --rtt 2ms-10ms --records-per-site 100 "+
+			"--rate 40 --scale 0.4 --warm-up 1s --duration 15s --tuning checkpoint-interval='1s' --tuning drain-timeout='1s' "+
+			"--tuning parallel-utilization=0.000001 --faults kill,drain,wipe,partition,disk-stall"), "--history", path, "--data-dir", directory)...)
 	checkHistory(t, path)
 }
 
@@ -122,23 +117,37 @@ func TestMovesAndReplacementsKeepThePromises(t *testing.T) {
 	checkHistory(t, path)
 }
 
+func TestSplitsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	path := filepath.Join(directory, "history.jsonl")
+	stdout, _ := runCommand(t, 0, append(strings.Fields("bench --json --scenario faults --seed 1 --sites 4 --rtt 2ms-10ms --records-per-site 100 "+
+		"--rate 40 --scale 0.4 --warm-up 1s --duration 15s --tuning checkpoint-interval='1s' --faults split,backup,link-cut"),
+		"--history", path, "--data-dir", directory)...)
+	if !bytes.Contains(stdout, []byte("/shard-1 to=")) {
+		t.Errorf("no fault describes a split:\n%s", stdout)
+	}
+	checkHistory(t, path)
+}
+
 // checkHistory requires that the history at path has something of each kind to check, and that `verify`
 // fails once a commit in it has no effect.
 func checkHistory(t *testing.T, path string) {
 	stdout, _ := runCommand(t, 0, "verify", "--json", path)
 	var report verify.Report
-	checkNoError(t, json.Unmarshal(stdout, &report))
-	if t.Log(report.FormatText()); !report.IsVerified || min(report.CommitCount, report.QuoteCount, report.RejectionCount, report.AbortedViewCount, report.RefusalCount, report.ChangeCount) == 0 {
+	processtest.RequireNoError(t, json.Unmarshal(stdout, &report))
+	if t.Log(report.FormatText()); !report.IsVerified ||
+		min(report.CommitCount, report.QuoteCount, report.RejectionCount, report.AbortedViewCount, report.RefusalCount, report.ChangeCount) == 0 {
 		t.Error("expected a verified history with commits, quotes, rejections, views of aborted activities, refused operations and changes")
 	}
 	if min(report.AmendmentCount, report.ExpiryCount, report.ArchivedCount, report.ExpiredIDCount) == 0 {
 		t.Error("expected amendments, expired reservations, archived bookings and repeats of expired IDs")
 	}
 	content, err := os.ReadFile(path)
-	checkNoError(t, err)
+	processtest.RequireNoError(t, err)
 	finalStart := bytes.Index(content, []byte(`"stored":`))
 	changed := string(content[:finalStart]) + strings.Replace(string(content[finalStart:]), `"committed"`, `"absent"`, 1)
-	checkNoError(t, os.WriteFile(path, []byte(changed), 0o644))
+	processtest.RequireNoError(t, os.WriteFile(path, []byte(changed), 0o644))
 	if stdout, _ := runCommand(t, cli.ExitFailure, "verify", path); !bytes.Contains(stdout, []byte("durability violation at line")) {
 		t.Errorf("a lost booking gives:\n%s", stdout)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/test/processtest"
 )
 
 var (
@@ -153,8 +154,8 @@ func TestServiceKeepsItsPromises(t *testing.T) {
 	defer cancel()
 	bed, err := testbed.Start(ctx, devcluster.Options{SiteCount: siteCount, DataDirectory: t.TempDir(), EnableFaults: true,
 		Environment: childEnvironment, Tuning: tuning})
-	checkNoError(t, err)
-	defer func() { checkNoError(t, errors.Join(bed.GetExitError(), bed.Close())) }()
+	processtest.RequireNoError(t, err)
+	defer func() { processtest.RequireNoError(t, errors.Join(bed.GetExitError(), bed.Close())) }()
 	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: siteCount * clientsPerSite}}
 	var nodes []freightv1.FreightServiceClient
 	for _, node := range bed.Nodes {

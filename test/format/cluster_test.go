@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 	"github.com/galloway-freight/fencetx/node"
 )
 
@@ -58,6 +59,10 @@ func startCluster(t *testing.T, directory string, checkpointInterval time.Durati
 func newCluster(t *testing.T, options devcluster.Options) *cluster {
 	t.Helper()
 	options.LogLevel, options.Tuning.FixedPlacement = slog.LevelError, true
+	if !virtualtime.IsActive() {
+		// An election after a stall of a busy machine would end the snapshot that reads all records.
+		options.Tuning.ElectionTimeout, options.Tuning.Lease = devcluster.StableLeaderTuning.ElectionTimeout, devcluster.StableLeaderTuning.Lease
+	}
 	layout, err := devcluster.NewLayout(options)
 	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

@@ -8,31 +8,36 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // The fixture's handles have no checksum of their transaction ID.
 func TestForgedHandleOfEarlierRelease(t *testing.T) {
-	t.Parallel()
-	requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
+	virtualtest.Run(t, func(t *testing.T) {
+		requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 0))
+	})
 }
 
 // The fixture's handles have no checksum at all, so another cluster's look the same.
 func TestForeignHandleOfEarlierRelease(t *testing.T) {
-	t.Parallel()
-	requireNoError(t, checkUnissuedHandle(t, "testdata/version-2.zip", 0))
+	virtualtest.Run(t, func(t *testing.T) {
+		requireNoError(t, checkUnissuedHandle(t, "testdata/version-2.zip", 0))
+	})
 }
 
 // The fixture's handles have only the 24-bit checksum of their instance. An unissued one that passes it stands for
 // another cluster's handle whose checksum collides.
 func TestCollidingHandleOfEarlierRelease(t *testing.T) {
-	t.Parallel()
-	requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-5.zip", 0))
+	virtualtest.Run(t, func(t *testing.T) {
+		requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-5.zip", 0))
+	})
 }
 
 // Only the checksum of the principal protects the fixture's handles from another token.
 func TestOtherPrincipalOfEarlierRelease(t *testing.T) {
-	t.Parallel()
-	requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 1))
+	virtualtest.Run(t, func(t *testing.T) {
+		requireNoError(t, checkUnissuedHandle(t, "testdata/cluster-version-6.zip", 1))
+	})
 }
 
 // checkUnissuedHandle inverts the bits of principalMask in the handle's checksum of its principal.

@@ -14,23 +14,31 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestStoredFixtures(t *testing.T) {
-	t.Parallel()
-	forEachFixture(t, "testdata/*.zip", checkFixture)
+	for _, path := range listFixtures(t, "testdata/*.zip") {
+		virtualtest.RunSubtest(t, filepath.Base(path), func(t *testing.T) { checkFixture(t, readFile(t, path)) })
+	}
 }
 
-// forEachFixture requires that pattern matches a fixture of this cluster version.
-func forEachFixture(t *testing.T, pattern string, check func(*testing.T, []byte)) {
+// In virtual time a node has no sockets, and writes its log without Linux AIO.
+func TestFixtureOpensInRealTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, six nodes of one process miss their timeouts on a busy machine")
+	}
+	checkFixture(t, readFile(t, "testdata/cluster-version-7.zip"))
+}
+
+// listFixtures requires that pattern matches a fixture of this cluster version.
+func listFixtures(t *testing.T, pattern string) []string {
 	paths, err := filepath.Glob(pattern)
 	requireNoError(t, err)
 	if expected := filepath.Join(filepath.Dir(pattern), currentFixtureName); !slices.Contains(paths, expected) {
 		t.Errorf("%s is missing; run go test ./test/format -run TestNew -update", expected)
 	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { check(t, readFile(t, path)) })
-	}
+	return paths
 }
 
 func readFile(t *testing.T, path string) []byte {
@@ -60,7 +68,7 @@ func checkFixture(t *testing.T, fixture []byte) {
 	var expected expectation
 	requireNoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, expectedFileName)), &expected))
 
-	t.Run("data directories", func(t *testing.T) {
+	virtualtest.RunStep(t, "data directories", func(t *testing.T) {
 		c := startCluster(t, directory, 0)
 		checkEqual(t, "replicas", c.readReplicas(), expected.Replicas)
 		if len(expected.Changes) > 0 {
@@ -78,7 +86,7 @@ func checkFixture(t *testing.T, fixture []byte) {
 		c.checkInterruptedArchive(directory, &expected)
 		c.checkNewReservations()
 	})
-	t.Run("backup", func(t *testing.T) {
+	virtualtest.RunStep(t, "backup", func(t *testing.T) {
 		c := startCluster(t, t.TempDir(), 0)
 		_, err := c.client.Restore(c.ctx, bytes.NewReader(readFile(t, filepath.Join(directory, backupFileName))), nil)
 		requireNoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 // In each fixture of recoveryDirectory, every site has one node and the voyage V1. A booking takes one slot of each.
@@ -124,7 +125,6 @@ func (c *cluster) discardReplicas(index int, prefix string) {
 }
 
 func TestUnfinishedRecoveryKeepsTheChosenSide(t *testing.T) {
-	t.Parallel()
 	for _, test := range []struct {
 		fixture, from, keptPrefix string
 		// The node with setAsideIndex has the bookings with setAsidePrefix.
@@ -136,8 +136,7 @@ func TestUnfinishedRecoveryKeepsTheChosenSide(t *testing.T) {
 		{"412e638-two-sides.zip", firstNode, "recovered", 1, "omitted"},
 		{"412e638-two-sides.zip", secondNode, "omitted", 0, "recovered"},
 	} {
-		t.Run(test.fixture+" from "+test.from, func(t *testing.T) {
-			t.Parallel()
+		virtualtest.RunSubtest(t, test.fixture+" from "+test.from, func(t *testing.T) {
 			c := openRecoveryFixture(t, test.fixture)
 			c.chooseSide(test.from)
 			c.checkBookings("common", test.keptPrefix)
@@ -147,61 +146,67 @@ func TestUnfinishedRecoveryKeepsTheChosenSide(t *testing.T) {
 }
 
 func TestUnfinishedRecoveryKeepsTheOmittedSide(t *testing.T) {
-	t.Parallel()
-	c := openRecoveryFixture(t, "412e638-conflict.zip")
-	c.chooseSide(secondNode)
-	c.checkBookings("common", "omitted")
-	c.discardReplicas(0, "recovered")
+	virtualtest.Run(t, func(t *testing.T) {
+		c := openRecoveryFixture(t, "412e638-conflict.zip")
+		c.chooseSide(secondNode)
+		c.checkBookings("common", "omitted")
+		c.discardReplicas(0, "recovered")
+	})
 }
 
 func TestStoredSoleVoterContinuesWithoutLoss(t *testing.T) {
-	t.Parallel()
-	c := openRecoveryFixture(t, "412e638-sole-voter.zip")
-	requireNoError(t, os.RemoveAll(c.layout.Nodes[1].DataDirectory))
-	c.startNodes(2)
-	c.waitForStatusText("`fencetx recover --lost site-03-node-1 --apply` continues the waiting groups, and loses no commit")
-	c.checkCommand(0, "recover", "--lost", "site-03-node-1", "--apply")
-	c.checkBookings("common", "recovered")
+	virtualtest.Run(t, func(t *testing.T) {
+		c := openRecoveryFixture(t, "412e638-sole-voter.zip")
+		requireNoError(t, os.RemoveAll(c.layout.Nodes[1].DataDirectory))
+		c.startNodes(2)
+		c.waitForStatusText("`fencetx recover --lost site-03-node-1 --apply` continues the waiting groups, and loses no commit")
+		c.checkCommand(0, "recover", "--lost", "site-03-node-1", "--apply")
+		c.checkBookings("common", "recovered")
+	})
 }
 
 func TestSupersededReplicaOutlivesItsSource(t *testing.T) {
-	t.Parallel()
-	c := openRecoveryFixture(t, "412e638-superseded.zip")
-	requireNoError(t, errors.Join(os.RemoveAll(c.layout.Nodes[0].DataDirectory), os.RemoveAll(c.layout.Nodes[2].DataDirectory)))
-	c.startNodes(3)
-	c.waitForStatusText("`fencetx recover --accept-loss` continues the waiting groups, and may lose commits")
-	c.checkCommand(0, "recover", "--accept-loss")
-	c.checkBookings("common")
+	virtualtest.Run(t, func(t *testing.T) {
+		c := openRecoveryFixture(t, "412e638-superseded.zip")
+		requireNoError(t, errors.Join(os.RemoveAll(c.layout.Nodes[0].DataDirectory), os.RemoveAll(c.layout.Nodes[2].DataDirectory)))
+		c.startNodes(3)
+		c.waitForStatusText("`fencetx recover --accept-loss` continues the waiting groups, and may lose commits")
+		c.checkCommand(0, "recover", "--accept-loss")
+		c.checkBookings("common")
+	})
 }
 
 // The recovered groups have two voters, so they serve. They must not replace the replicas of the nodes that return.
 func TestReturningReplicasStayBesideServingGroup(t *testing.T) {
-	t.Parallel()
-	c := openRecoveryFixture(t, "412e638-two-voters.zip")
-	c.startNodes(4)
-	c.checkBookings("common", "recovered")
-	c.waitForStatusText("node " + secondNode + " has disputed replicas")
-	c.checkCommand(1, "status", "--check")
-	c.checkCommand(0, "recover", "--accept-loss", "--from", firstNode)
-	c.waitForStatusText(secondNode + " has set aside")
-	c.checkBookings("common", "recovered")
+	virtualtest.Run(t, func(t *testing.T) {
+		c := openRecoveryFixture(t, "412e638-two-voters.zip")
+		c.startNodes(4)
+		c.checkBookings("common", "recovered")
+		c.waitForStatusText("node " + secondNode + " has disputed replicas")
+		c.checkCommand(1, "status", "--check")
+		c.checkCommand(0, "recover", "--accept-loss", "--from", firstNode)
+		c.waitForStatusText(secondNode + " has set aside")
+		c.checkBookings("common", "recovered")
+	})
 }
 
 // TestNewRecoveryFixture stops a cluster that has a plan, recovered groups and set-aside replicas.
 func TestNewRecoveryFixture(t *testing.T) {
-	t.Parallel()
-	c := openRecoveryFixture(t, "412e638-conflict.zip")
-	c.chooseSide(firstNode)
-	requireNoError(t, c.layout.WaitNodesReady(c.ctx, []int{0, 1, 2}))
-	c.stopNodes()
-	fixture := archiveDirectory(t, c.layout.Directory)
-	checkRecoveredFixture(t, fixture)
-	saveFixture(t, recoveryDirectory, fixture)
+	virtualtest.Run(t, func(t *testing.T) {
+		c := openRecoveryFixture(t, "412e638-conflict.zip")
+		c.chooseSide(firstNode)
+		requireNoError(t, c.layout.WaitNodesReady(c.ctx, []int{0, 1, 2}))
+		c.stopNodes()
+		fixture := archiveDirectory(t, c.layout.Directory)
+		checkRecoveredFixture(t, fixture)
+		saveFixture(t, recoveryDirectory, fixture)
+	})
 }
 
 func TestStoredRecoveredFixtures(t *testing.T) {
-	t.Parallel()
-	forEachFixture(t, filepath.Join(recoveryDirectory, "cluster-version-*.zip"), checkRecoveredFixture)
+	for _, path := range listFixtures(t, filepath.Join(recoveryDirectory, "cluster-version-*.zip")) {
+		virtualtest.RunSubtest(t, filepath.Base(path), func(t *testing.T) { checkRecoveredFixture(t, readFile(t, path)) })
+	}
 }
 
 func checkRecoveredFixture(t *testing.T, fixture []byte) {

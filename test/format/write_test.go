@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 var updatesFixtures = flag.Bool("update", false, "make the tests named TestNew* replace the fixtures of this cluster version")
@@ -34,55 +35,61 @@ func saveFixture(t *testing.T, directory string, fixture []byte) {
 
 // TestNewFixture writes the same data twice: first with checkpoints, and after a restart into the log alone.
 func TestNewFixture(t *testing.T) {
-	t.Parallel()
-	const checkpointInterval = 200 * time.Millisecond
-	directory := t.TempDir()
-	var expected expectation
-	c := startCluster(t, directory, checkpointInterval)
-	c.moveReplica("site-02/shard-1", "site-02-node-2")
-	c.writeBookings("checkpointed")
-	c.writeRejection("checkpointed", &expected)
-	c.writeAmendment("checkpointed", &expected)
-	c.writeTombstone("checkpointed", &expected)
-	c.writeRecords("checkpointed", &expected)
-	time.Sleep(10 * checkpointInterval)
-	c.stopNodes()
+	virtualtest.Run(t, func(t *testing.T) {
+		const checkpointInterval = 200 * time.Millisecond
+		directory := t.TempDir()
+		var expected expectation
+		c := startCluster(t, directory, checkpointInterval)
+		c.moveReplica("site-02/shard-1", "site-02-node-2")
+		c.writeBookings("checkpointed")
+		c.writeRejection("checkpointed", &expected)
+		c.writeAmendment("checkpointed", &expected)
+		c.writeTombstone("checkpointed", &expected)
+		c.writeRecords("checkpointed", &expected)
+		c.reachGoal(topology.NewSplitGoal(nil, "site-02/shard-1"))
+		time.Sleep(10 * checkpointInterval)
+		c.stopNodes()
 
-	c = startCluster(t, directory, 1000*time.Hour)
-	c.moveReplica("site-03/coordinator-1", "site-03-node-2")
-	c.writeBookings("logged")
-	c.writeRejection("logged", &expected)
-	c.writeAmendment("logged", &expected)
-	c.writeTombstone("logged", &expected)
-	interruptedArchive := c.writeInterruptedArchive("logged", &expected)
-	c.writeRecords("logged", &expected)
-	voyage := freight.Item{Kind: freight.KindVoyage, Site: "site-01", ID: reservationID, Quantity: 1}
-	_, err := freight.NewClient(c.client).Load(c.ctx, []freight.Item{voyage}, nil)
-	requireNoError(t, err)
-	expected.Contents, expected.Replicas = c.readContents(), c.readReplicas()
-	expiresAt := c.writeReservation(&expected)
-	expected.Changes = c.readChanges("")
-	c.writeCursor(&expected)
-	var backup bytes.Buffer
-	_, err = c.client.WriteBackup(c.ctx, &backup, nil)
-	requireNoError(t, err)
-	c.stopNodes()
-	if *updatesFixtures && time.Now().After(expiresAt) {
-		t.Fatalf("the nodes stopped after the reservation's deadline %v, so the fixture may lack its timer", expiresAt)
-	}
+		c = startCluster(t, directory, 1000*time.Hour)
+		c.moveReplica("site-03/coordinator-1", "site-03-node-2")
+		c.writeBookings("logged")
+		c.writeRejection("logged", &expected)
+		c.writeAmendment("logged", &expected)
+		c.writeTombstone("logged", &expected)
+		interruptedArchive := c.writeInterruptedArchive("logged", &expected)
+		c.writeRecords("logged", &expected)
+		c.reachGoal(topology.NewSplitGoal(nil, "site-02/shard-2"))
+		voyage := freight.Item{Kind: freight.KindVoyage, Site: "site-01", ID: reservationID, Quantity: 1}
+		_, err := freight.NewClient(c.client).Load(c.ctx, []freight.Item{voyage}, nil)
+		requireNoError(t, err)
+		expected.Contents, expected.Replicas = c.readContents(), c.readReplicas()
+		expiresAt := c.writeReservation(&expected)
+		expected.Changes = c.readChanges("")
+		c.writeCursor(&expected)
+		var backup bytes.Buffer
+		_, err = c.client.WriteBackup(c.ctx, &backup, nil)
+		requireNoError(t, err)
+		c.stopNodes()
+		if *updatesFixtures && time.Now().After(expiresAt) {
+			t.Fatalf("the nodes stopped after the reservation's deadline %v, so the fixture may lack its timer", expiresAt)
+		}
 
-	text, err := json.MarshalIndent(expected, "", " ")
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, expectedFileName), text, 0o644))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, backupFileName), backup.Bytes(), 0o644))
-	requireNoError(t, os.CopyFS(filepath.Join(directory, archiveDirectoryName), os.DirFS(interruptedArchive)))
-	fixture := archiveDirectory(t, directory)
-	checkFixture(t, fixture)
-	saveFixture(t, "testdata", fixture)
+		text, err := json.MarshalIndent(expected, "", " ")
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(directory, expectedFileName), text, 0o644))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, backupFileName), backup.Bytes(), 0o644))
+		requireNoError(t, os.CopyFS(filepath.Join(directory, archiveDirectoryName), os.DirFS(interruptedArchive)))
+		fixture := archiveDirectory(t, directory)
+		checkFixture(t, fixture)
+		saveFixture(t, "testdata", fixture)
+	})
 }
 
 func (c *cluster) moveReplica(group, node string) {
-	change := topology.Change{Kind: topology.ChangeMoveReplica, Group: group, Node: node}
+	c.reachGoal(topology.Change{Kind: topology.ChangeMoveReplica, Group: group, Node: node})
+}
+
+func (c *cluster) reachGoal(change topology.Change) {
 	requireNoError(c.t, c.admin.ChangeTopology(c.ctx, &adminv1.ChangeTopologyRequest{Goal: admin.EncodeChange(change)}, time.Minute, func(*adminv1.ChangeTopologyResponse) {}))
 }
 

@@ -51,6 +51,10 @@ func (s *scenario) requireReleasedWithin(bound time.Duration, r record) {
 // since the cluster started, which is what correct clocks read.
 func (s *scenario) requireClocksFollowRealTime(duration time.Duration) {
 	s.t.Helper()
+	// The origin is measured from the same clocks, so it would absorb a lead that they had from the start.
+	if s.clockOrigin < 0 {
+		s.t.Errorf("the fence clocks started %s ahead of real time", -s.clockOrigin)
+	}
 	s.runUntil(duration, func() bool {
 		for _, node := range s.cluster.GetNodes() {
 			if lead := s.clockOrigin + time.Duration(s.getNow(node.GetID())) - s.cluster.GetTime(); lead > time.Millisecond {

@@ -113,8 +113,10 @@ func withCheckpoints(config *harness.Config) {
 	config.Settings.CheckpointInterval = 200 * time.Millisecond
 }
 
-// withAddedCoordinator makes B the coordinator of an added site.
-func withAddedCoordinator(config *harness.Config) { config.Topology.Sites[1].IsAdded = true }
+// withAddedCoordinator makes B a coordinator that was added after the cluster's creation.
+func withAddedCoordinator(config *harness.Config) {
+	config.Topology.GetGroup(coordinatorB).IsAdded = true
+}
 
 func TestEventOfCanceledChild(t *testing.T) {
 	s := newScenario(t)

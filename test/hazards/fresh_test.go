@@ -126,7 +126,7 @@ func TestScanOmitsWriters(t *testing.T) {
 	reader := s.newLaggingReader()
 	s.commitWriter(x)
 	reader.submitRead(func(a *activity.Activity) (sum int64, _ error) {
-		for scanned, err := range scan.IterateInActivity(activity.Builtin{Activity: a}, scan.Range{Shards: []ident.GroupID{shardX}, Prefix: protocol.NewPrefix(protocol.SpaceSite, x.name)}) {
+		for scanned, err := range scan.IterateInActivity(activity.Builtin{Activity: a}, scan.Range{Shards: []protocol.Owner{{Shard: shardX}}, Prefix: protocol.NewPrefix(protocol.SpaceSite, x.name)}) {
 			if err != nil {
 				return 0, err
 			}

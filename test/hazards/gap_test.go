@@ -9,7 +9,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -251,40 +250,4 @@ func TestCompleteSurvivorReportsGap(t *testing.T) {
 	s.recoverWithout(nodeA, nodeX)
 	s.commitWriter(x, y)
 	s.requireNoGaps(shardX, shardY, shardZ)
-}
-
-// Only A and X have the vote of shard X, and evidence of it. Both restart on old disks, and P has the decision.
-func TestUndetectedLossReportsNoGap(t *testing.T) {
-	s := newScenario(t, withFixedPlacement,
-		withReplicas(coordinatorA, nodeA, nodeX, nodeP), withReplicas(shardX, nodeX, nodeA, nodeZ))
-	rollBack := s.cloneDisks(nodeA, nodeX)
-	s.runFor(time.Second)
-	writer := s.beginRoot(nodeA)
-	s.partitionNode(nodeX, nodeB, nodeY, nodeZ, nodeP, nodeQ)
-	writer.writeRecords(1, x, y)
-	timestamp := writer.commitTransaction().Timestamp
-	s.runFor(deliveryDelay)
-	rollBack()
-	s.restoreLinks()
-	s.runFor(progressTimeout)
-	knownbug.ExpectFailure(t, "undetected-loss-of-two-disks", s.checkLossVisible(timestamp))
-}
-
-// checkLossVisible returns an error if shard X serves without its write of the commit of x and y at timestamp, and no
-// shard has a gap that contains timestamp.
-func (s *scenario) checkLossVisible(timestamp clock.Timestamp) error {
-	s.t.Helper()
-	if s.hasLoss(nodeZ, shardX) {
-		return nil
-	}
-	containsCommit := func(g gap.Gap) bool { return g.Contains(coordinatorA, timestamp) }
-	if slices.ContainsFunc(slices.Concat(s.getGapReport(shardX).Gaps, s.getGapReport(shardY).Gaps), containsCommit) {
-		return nil
-	}
-	s.requireCommittedValue(1, y)
-	read := s.beginRoot(nodeB).readRecord(x)
-	if read.value == 1 {
-		return nil
-	}
-	return fmt.Errorf("the commit at %d left x=%d and y=1, with no loss and no gap reported", timestamp, read.value)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -81,7 +81,7 @@ func TestInterruptedRecoveryServes(t *testing.T) {
 			recoverCluster(s)
 			s.requireCommittedValue(1, x)
 			s.waitUntilServing(nodeZ)
-			if term := s.getReplica(nodeZ).Term; term < progress.TermMargin {
+			if term := s.getReplica(nodeZ).Term; term < lossdetection.TermMargin {
 				t.Fatalf("the shard serves in term %d, which the lost nodes may have used", term)
 			}
 		})

@@ -8,6 +8,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -89,6 +91,25 @@ func (s *scenario) requireSecondVoter() {
 	s.requireSetup(s.runUntil(2*progressTimeout, func() bool { return s.isServing(nodeQ) }), "Q does not serve")
 	if voters := s.getStatus(nodeQ).Topology.GetGroup(shardX).Replicas; len(voters) != 2 {
 		s.t.Fatalf("the shard serves with the voters %v, expected both nodes of the site", voters)
+	}
+}
+
+// The nodes of the last site hear no other site, and still have a quorum.
+func TestLastSiteCountsAsIsolated(t *testing.T) {
+	s := recoverOnLastSite(t)
+	s.runFor(2 * time.Second)
+	call := activity.Call{Shard: shardX, Procedure: scriptProcedure, Arguments: s.registerBody(func(*activity.Activity) error {
+		s.cluster.Sleep(500 * time.Millisecond)
+		return nil
+	})}
+	for _, node := range []ident.NodeID{nodeQ, nodeSpare} {
+		response := s.waitForResponse(s.submitBody(node, protocol.Request{Kind: protocol.RequestRunSnapshot}, func(a *activity.Activity) error {
+			_, err := a.RunCall(a.GetContext(), call)
+			return err
+		}))
+		if response.Err != nil {
+			t.Errorf("a snapshot through node %d failed: %v", node, response.Err)
+		}
 	}
 }
 

@@ -191,3 +191,34 @@ func TestRecoveredGroupCommitsOneCopy(t *testing.T) {
 	s.waitUntilServing(slices.Concat(lossMembers, lossWitnesses)...)
 	s.requireCommittedValue(1, x)
 }
+
+// The source Y has a damaged log, so it adopts the plan's descriptor only after a salvage. Z adopts it at once.
+func TestSalvageCountsAsDispute(t *testing.T) {
+	for _, isFrozen := range []bool{false, true} {
+		t.Run(fmt.Sprint("frozen=", isFrozen), func(t *testing.T) {
+			s := newLossScenario(t)
+			s.crashNode(nodeZ)
+			s.commitWriter(x)
+			s.loseXAndY()
+			source := s.cluster.GetNode(nodeY)
+			source.GetDisk().DamageLog(1, 0)
+			s.restartNode(nodeY)
+			s.restartNode(nodeZ)
+			s.runFor(time.Second)
+			plan := s.planRecovery(nodeY)
+			s.requireSetup(plan.SalvagedLog != nil && slices.Equal(plan.Kept, []ident.NodeID{nodeY, nodeZ}), "the plan is %+v", plan)
+			s.recoverAt(nodeY)
+			if isFrozen {
+				s.requireSetup(source.Freeze() == nil, "Y is not frozen")
+			}
+			if _, err := source.Recover(s.newRecoverRequest(nodeY)); err != nil {
+				t.Fatalf("a repeat of the command fails: %v", err)
+			}
+			if isFrozen {
+				s.recoverAt(nodeY)
+			}
+			s.waitUntilServing(nodeY, nodeZ)
+			s.requireCommittedValue(1, x)
+		})
+	}
+}

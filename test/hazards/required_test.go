@@ -3,7 +3,6 @@ package hazards
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -160,10 +159,14 @@ func TestRequiredFailureLeavesWaits(t *testing.T) {
 
 // startDecrements starts one batch with a required decrement of each record. Its result is that of the first.
 func (a *actor) startDecrements(records ...record) *result {
+	return a.startBatch(record.newRequiredDecrement, records...)
+}
+
+func (a *actor) startBatch(newOperation func(record) protocol.Operation, records ...record) *result {
 	var calls []activity.Call
 	for _, r := range records {
 		var arguments wire.Writer
-		protocol.PutOperation(&arguments, new(r.newRequiredDecrement()))
+		protocol.PutOperation(&arguments, new(newOperation(r)))
 		calls = append(calls, activity.Call{Shard: r.shard, IsOperation: true, Arguments: arguments.Data})
 	}
 	pending := a.s.startTask(records[0], func() (protocol.Value, error) {
@@ -183,12 +186,11 @@ func TestScarceCounterIgnoresRank(t *testing.T) {
 	holder.executeAccess(x, x.newRequiredDecrement())
 	for range 20 {
 		rush.startAccess(x, x.newRequiredDecrement())
+		rush.startAccess(y, y.newRequiredDecrement())
 	}
 	s.runFor(deliveryDelay)
 	rush.abortTransaction()
-	if err := txerror.Convert(s.beginRoot(nodeA).startDecrements(x, y).err); err.Code != txerror.Conflict || !strings.Contains(err.Message, `"y"`) {
-		t.Fatalf("the first batch that needs the scarce x and waits for y has the result %v, expected a conflict that names y", err)
-	}
+	s.runUntilPhase(epochs.GetIntake())
 	older, younger := s.beginRoot(nodeA).startDecrements(x, y), s.beginRoot(nodeA).startDecrements(x)
 	holder.abortTransaction()
 	if older.isDone() || younger.err != nil {

@@ -100,10 +100,12 @@ func TestRevocationEvictedAtCap(t *testing.T) {
 func TestRevocationExpiresAtOldQuiesce(t *testing.T) {
 	s := newScenario(t)
 	root := s.beginRoot(nodeA)
-	s.runFor(deadline - time.Second)
+	// The call leaves after the first extension, and arrives after the first quiesce time.
+	const margin = 500 * time.Millisecond
+	s.runFor(deadline - margin)
 	requireCallFenced := s.stallAbort(root)
 	s.commitWaitingWriter(x, y)
-	s.runFor(time.Second)
+	s.runFor(margin)
 	requireCallFenced()
 }
 

@@ -35,6 +35,6 @@ func TestSuccessorExtendsWithinInheritedLease(t *testing.T) {
 		committed.value = 1
 	}
 	request := protocol.Request{Kind: protocol.RequestRunSnapshot, MinTimestamp: response.Timestamp, MaxStaleness: time.Millisecond}
-	read := s.startRoot(nodeX, request).waitUntilStarted().readRecord(x)
+	read := s.startRoot(nodeX, request).waitUntilStarted().tryRead(x)
 	s.requireConsistentView(committed, read)
 }

@@ -38,9 +38,9 @@ func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
 		}
 		return nil
 	}))
-	actual := findLabels(issueHeadingPattern, readText(t, filepath.Join(moduleRoot, "docs", "known-issues.md")))
+	actual := findLabels(issueHeadingPattern, readText(t, filepath.Join(moduleRoot, "docs", "reference", "known-issues.md")))
 	expected := findLabels(expectedFailurePattern, testSources.String())
 	if !slices.Equal(actual, expected) {
-		t.Errorf("docs/known-issues.md has the labels %q; expected those of the tests, %q", actual, expected)
+		t.Errorf("docs/reference/known-issues.md has the labels %q; expected those of the tests, %q", actual, expected)
 	}
 }

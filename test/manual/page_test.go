@@ -3,6 +3,7 @@
 package manual
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -86,10 +87,12 @@ func readPage(t *testing.T, path string) page {
 
 // runForEachPage runs check in one subtest for each page.
 func runForEachPage(t *testing.T, check func(t *testing.T, p page)) {
-	paths, err := filepath.Glob(filepath.Join(moduleRoot, "docs", "*.md"))
-	checkNoError(t, err)
-	for _, path := range append(paths, filepath.Join(moduleRoot, "README.md")) {
-		t.Run(filepath.Base(path), func(t *testing.T) { check(t, readPage(t, path)) })
+	for _, pattern := range []string{"README.md", "CHANGELOG.md", "docs/*.md", "docs/*/*.md"} {
+		paths, err := filepath.Glob(filepath.Join(moduleRoot, pattern))
+		checkNoError(t, err)
+		for _, path := range paths {
+			t.Run(filepath.Base(path), func(t *testing.T) { check(t, readPage(t, path)) })
+		}
 	}
 }
 
@@ -139,4 +142,18 @@ func TestRelativeLinksResolve(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestIndexLinksToEveryPage(t *testing.T) {
+	directory := filepath.Join(moduleRoot, "docs")
+	index := readText(t, filepath.Join(directory, "README.md"))
+	paths, err := fs.Glob(os.DirFS(directory), "*/*.md")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s has %d pages, with error %v; expected some", directory, len(paths), err)
+	}
+	for _, path := range paths {
+		if !strings.Contains(index, "]("+path+")") {
+			t.Errorf("docs/README.md has no link to %s", path)
+		}
+	}
 }

@@ -1,5 +1,5 @@
 // Package nesting runs random nested programs through the public API on a real cluster. It checks that what each
-// caller was told agrees with what commits, and that the reads fit a serial order. See docs/testing.md.
+// caller was told agrees with what commits, and that the reads fit a serial order. See docs/internals/testing.md.
 package nesting
 
 import (

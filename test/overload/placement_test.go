@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
 // The node is paused for 40% of the time, which is too little to make it slow.
@@ -66,4 +67,49 @@ func TestDelayedLeaderHandsOverInOneDelay(t *testing.T) {
 	}
 	f.RunFor(time.Second)
 	f.requireElectionCount(initialTerms, 1)
+}
+
+// Each node pauses for a tenth of the time, at other moments than its neighbours.
+func TestPausesOfAllNodesCauseNoOffloading(t *testing.T) {
+	f := startFixture(t, 6, false)
+	f.startMix(300, func() int { return f.drawSite(0) })
+	for _, node := range f.GetNodes() {
+		node.CycleProcessor(720*time.Millisecond, 80*time.Millisecond)
+		f.RunFor(130 * time.Millisecond)
+	}
+	f.RunFor(8 * time.Second)
+	for site := range f.layout.Sites {
+		if count := f.getStatus(site).Counters.OffloadedRequests; count > 40 {
+			t.Errorf("site %d offloaded %d of about 800 requests, expected at most 40", site, count)
+		}
+	}
+}
+
+// The loop runs on time in both cases, and input waits for the executors.
+func TestStarvedExecutorsDifferFromSaturatedOnes(t *testing.T) {
+	fast := harness.Processor{MessageCost: 20 * time.Microsecond, CallCost: 500 * time.Microsecond}
+	for cause, inject := range map[health.Cause]func(node *harness.Node){
+		health.CauseProcessor: func(node *harness.Node) {
+			for thread := range node.GetEngine().GetExecutors() {
+				node.StallThread(thread, 75*time.Millisecond)
+			}
+		},
+		health.CauseOverload: func(node *harness.Node) {
+			node.SetProcessor(harness.Processor{MessageCost: 8 * fast.MessageCost, CallCost: 8 * fast.CallCost})
+		},
+	} {
+		t.Run(cause.String(), func(t *testing.T) {
+			f := startFixture(t, 6, false, func(config *harness.Config) { config.ProcessorCount = 8 })
+			f.setProcessors(fast)
+			loads, node := f.startMix(300, f.drawFastSite), f.getHomeNode(0)
+			f.RunFor(2 * time.Second)
+			initialTerms := f.sumTerms()
+			for end := f.GetTime() + recoveryTime; f.GetTime() < end; f.RunFor(100 * time.Millisecond) {
+				inject(node)
+			}
+			f.requireSlowCause(cause)
+			f.requireElectionCount(initialTerms, 1)
+			f.requireMixServiceLevel("fault", time.Second, loads)
+		})
+	}
 }

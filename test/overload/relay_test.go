@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/engine/siteplan"
+	"github.com/galloway-freight/fencetx/internal/network/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )

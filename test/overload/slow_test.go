@@ -1,7 +1,9 @@
 package overload
 
 import (
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -193,11 +195,27 @@ func TestGeneralOverloadMovesNoShard(t *testing.T) {
 	f.requireElectionCount(initialTerms, 0)
 }
 
-// Site 0 follows the shards and the coordinators of sites 1 and 5.
+// The p99 of fewer than about 3,000 commits varies by more than the margin. A late reaction would affect under 1% of
+// one minute's commits, so the first seconds have their own mean over several runs.
 func TestSlowFollowerDelaysNoCommit(t *testing.T) {
-	// The p99 of fewer than about 3,000 commits varies by more than the margin.
-	const duration = time.Minute
-	f := startFixture(t, 6, false)
+	t.Parallel()
+	const margin = 5 * time.Millisecond
+	for duration, runCount := range map[time.Duration]uint64{time.Minute: 1, 4 * time.Second: 15} {
+		var sum atomic.Int64
+		t.Run(duration.String(), func(t *testing.T) {
+			for index := range runCount {
+				t.Run(fmt.Sprint(index), func(t *testing.T) { sum.Add(int64(measureSlowFollowerDelay(t, *seed+index, duration))) })
+			}
+		})
+		if mean := time.Duration(sum.Load()) / time.Duration(runCount); mean > margin {
+			t.Errorf("over %v the p99 rises by %v, expected at most %v", duration, mean, margin)
+		}
+	}
+}
+
+// measureSlowFollowerDelay returns the rise of the p99. Site 0 follows the shards and the coordinators of sites 1 and 5.
+func measureSlowFollowerDelay(t *testing.T, seed uint64, duration time.Duration) time.Duration {
+	f := startFixture(t, 6, false, func(config *harness.Config) { config.Seed = seed })
 	load := f.startLoad(50, func() *txerror.Error {
 		site := 1 + 4*f.GetRandom().IntN(2)
 		return f.runAttempt(site, protocol.RequestRun, []activity.Call{f.newAdd(site, "0")})
@@ -205,7 +223,9 @@ func TestSlowFollowerDelaysNoCommit(t *testing.T) {
 	healthy := f.measureLoads("healthy", duration, load)[0]
 	f.getHomeNode(0).CycleProcessor(10*time.Millisecond, 90*time.Millisecond)
 	f.measureLoads("onset", time.Second, load)
-	f.requireLatency(f.measureLoads("fault", duration, load)[0], healthy.P99+5*time.Millisecond)
+	slow := f.measureLoads("fault", duration, load)[0]
+	f.requireServiceLevel(slow)
+	return slow.P99 - healthy.P99
 }
 
 func TestSinglePauseMovesNothing(t *testing.T) {
@@ -277,5 +297,24 @@ func TestIsolatedNodeSendsItsClientsElsewhere(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	if f.getHomeNode(0).GetEngine().IsSlow() {
 		t.Error("IsSlow is true 2 s after the cut-off")
+	}
+}
+
+// The nodes of site 0 still hear each other.
+func TestCutOffSiteFailsItsRequestsEarly(t *testing.T) {
+	f := startFixture(t, 4, true)
+	f.startMix(50, func() int { return 0 })
+	f.RunFor(time.Second)
+	var isSlow, hasAnswer bool
+	read := f.newCall(1, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.Key{Name: "0"}})
+	quote := f.Spawn(func() {
+		if err := f.runAttempt(0, protocol.RequestRunSnapshot, []activity.Call{read}); err == nil || err.Code != txerror.Unavailable {
+			t.Errorf("the quote ended with %v, expected the code unavailable", err)
+		}
+	})
+	f.Schedule(900*time.Millisecond, func() { isSlow, hasAnswer = f.getHomeNode(0).GetEngine().IsSlow(), quote.IsDone() })
+	cutOffSite(f, nil, time.Second)
+	if !isSlow || !hasAnswer {
+		t.Errorf("900 ms after the cut, IsSlow is %t and the quote's IsDone is %t, expected true for both", isSlow, hasAnswer)
 	}
 }

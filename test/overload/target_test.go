@@ -28,13 +28,15 @@ func checkSeeds(t *testing.T, seedCount, siteCount int, hasRelays bool, checkTar
 }
 
 func TestJitterKeepsTheServiceLevel(t *testing.T) {
-	knownbug.ExpectFailure(t, "overload-misses-targets", checkSeeds(t, 10, siteCount, false, func(f *fixture) error {
+	err := checkSeeds(t, 10, siteCount, false, func(f *fixture) error {
 		return checkLatency(f.measureLoads("jitter", 4*time.Second, f.startBookingsWithJitter())[0], 250*time.Millisecond)
-	}))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestLargeResultsBehindRelaysDelayNoSmallTransactionOnManySeeds(t *testing.T) {
-	// About 1 seed in 200 misses the target (known issue overload-misses-targets), but none of these.
 	err := checkSeeds(t, 36, 5, true, func(f *fixture) error {
 		small, _ := f.startLargeResults()
 		return checkLatency(f.measureLoads("overload", 10*time.Second, small)[0], 500*time.Millisecond)

@@ -43,7 +43,7 @@ func renderHazards(module fs.FS) (string, error) {
 		namesByPath := namesByTopicAndPath[topic]
 		for _, path := range slices.Sorted(maps.Keys(namesByPath)) {
 			names := strings.Join(namesByPath[path], ", ")
-			fmt.Fprintf(&page, "- [%s](../%s): %s\n", strings.TrimSuffix(path, ".mutants"), path, names)
+			fmt.Fprintf(&page, "- [%s](../../%s): %s\n", strings.TrimSuffix(path, ".mutants"), path, names)
 		}
 	}
 	return page.String(), nil

@@ -11,7 +11,7 @@ const journalIndexPath = "journal/README.md"
 
 const journalIndexFormat = `# Journal
 
-An entry's figures describe the commit at which it was written; [the manual](../README.md#manual) describes the present.
+An entry's figures describe the commit at which it was written; [the manual](../docs/README.md) describes the present.
 Start with the [survey of orphan elimination](orphan-elimination-survey.md).
 
 ## Decisions
@@ -23,7 +23,7 @@ the choice.
 ## Bugs
 
 One entry for each bug or suspected bug: how it showed, its cause, its fix and its test. The open ones are the
-[known issues](../docs/known-issues.md).
+[known issues](../docs/reference/known-issues.md).
 
 %s`
 

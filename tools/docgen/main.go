@@ -1,4 +1,4 @@
-// Command docgen generates docs/hazards.md from the *.mutants files, and journal/README.md from the titles of the
+// Command docgen generates docs/internals/hazards.md from the *.mutants files, and journal/README.md from the titles of the
 // journal's entries. Run it in the module's root directory. With -check it writes nothing, and fails if a page is stale.
 package main
 
@@ -37,5 +37,5 @@ func generatePages(moduleDirectory string, isCheck bool) error {
 		}
 		return err
 	}
-	return errors.Join(generatePage("docs/hazards.md", renderHazards), generatePage(journalIndexPath, renderJournalIndex))
+	return errors.Join(generatePage("docs/internals/hazards.md", renderHazards), generatePage(journalIndexPath, renderJournalIndex))
 }

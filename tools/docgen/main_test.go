@@ -10,10 +10,10 @@ import (
 func TestCheckFailsUntilPagesAreGenerated(t *testing.T) {
 	t.Chdir(t.TempDir())
 	if err := os.CopyFS(".", fstest.MapFS{
-		"docs/hazards.md":   {},
-		"journal/README.md": {},
-		"journal/leases.md": {Data: []byte("# Leases\n")},
-		"a/lease.mutants":   {Data: []byte("mutant no-lease\nhazard Stale read.\nin a read\ndelete check()\n")},
+		"docs/internals/hazards.md": {},
+		"journal/README.md":         {},
+		"journal/leases.md":         {Data: []byte("# Leases\n")},
+		"a/lease.mutants":           {Data: []byte("mutant no-lease\nhazard Stale read.\nin a read\ndelete check()\n")},
 	}); err != nil {
 		t.Fatal(err)
 	}
@@ -26,8 +26,8 @@ func TestCheckFailsUntilPagesAreGenerated(t *testing.T) {
 		}
 	}
 	for path, expected := range map[string]string{
-		"docs/hazards.md": "- [a/lease](../a/lease.mutants): no-lease\n",
-		journalIndexPath:  "- [Leases](leases.md)\n\n## Bugs",
+		"docs/internals/hazards.md": "- [a/lease](../../a/lease.mutants): no-lease\n",
+		journalIndexPath:            "- [Leases](leases.md)\n\n## Bugs",
 	} {
 		if page, err := os.ReadFile(path); !strings.Contains(string(page), expected) {
 			t.Errorf("%s is %q with error %v, expected it to contain %q", path, page, err, expected)

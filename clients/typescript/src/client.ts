@@ -80,7 +80,7 @@ export class Client {
       });
     // The caller of a built-in procedure may lack the right to begin a transaction.
     const needsClaim = !snapshot && !idempotencyKey && !request.procedure.startsWith("fencetx.");
-    const { message } = await runWithRetries(policy, options, (attempt) => sendRun(attempt, needsClaim ? () => this.#sendWithClaim(attempt, sendRun) : undefined));
+    const { message } = await runWithRetries({ ...policy, runsProcedures: true }, options, (attempt) => sendRun(attempt, needsClaim ? () => this.#sendWithClaim(attempt, sendRun) : undefined));
     this.#channel.observeTimestamp(message.timestamp);
     // Every other code would tell the caller that nothing has committed.
     return decodeOutput(procedure, message.result, snapshot ? "internal" : "outcome_unknown");
@@ -93,7 +93,7 @@ export class Client {
   async runTransaction<Result>(body: (transaction: Transaction) => Promise<Result>, options: TransactionOptions = {}): Promise<Result> {
     checkOptionNames(options, ["idempotent"]);
     const priority = { age: 0n };
-    return runWithRetries({ effect: options.idempotent ? "idempotent" : "non_idempotent" }, options, async (attempt) => {
+    return runWithRetries({ effect: options.idempotent ? "idempotent" : "non_idempotent", runsProcedures: true }, options, async (attempt) => {
       const lifecycle = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#sendBegin(priority, attempt));
       return lifecycle.runBody(() => body(new Transaction(this.#channel, lifecycle)), options.signal);
     });
@@ -166,7 +166,7 @@ export class Client {
       unary: async (serviceMethod, signal, timeoutMs, headerFields, input) => {
         const request = copyRequest(serviceMethod.input, input, checkFields);
         const headers = new Headers(headerFields);
-        return runWithRetries(getPolicy(serviceMethod), { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, request, { ...attempt, headers }));
+        return runWithRetries({ runsProcedures: true, ...getPolicy(serviceMethod) }, { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, request, { ...attempt, headers }));
       },
       stream: ({ name }) => Promise.reject(new FencetxError("invalid_argument", `method ${name} is streaming; expected a unary method`)),
     };

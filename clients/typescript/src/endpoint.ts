@@ -11,6 +11,7 @@ import type { Credentials } from "./credentials.js";
 import { decodeDetail, FencetxError, timeoutReason } from "./errors.js";
 import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
 import { SessionManager } from "./session.js";
+import { describeNodeLoss } from "./nodeloss.js";
 import { waitForFirst, watchSignal } from "./signal.js";
 import { SilenceWatch } from "./silence.js";
 
@@ -155,7 +156,12 @@ export class Endpoint {
         } catch (error) {
           // REFUSED_STREAM alone proves nothing: HAProxy also sends it for a request that it has forwarded.
           if (!streams.some((stream) => connection.isBeyondGoaway(stream))) {
-            throw decodeError(ConnectError.from(error), description, controller.signal.reason === timeoutMessage);
+            const failure = decodeError(ConnectError.from(error), description, controller.signal.reason === timeoutMessage);
+            // A silent node, which misses a ping, is cut off or has lost its machine. The request has caused neither.
+            if (failure.code === "outcome_unknown" && !failure.metadata.has("Content-Type") && !controller.signal.aborted && !failure.message.includes("PING")) {
+              failure.message += describeNodeLoss(this.url);
+            }
+            throw failure;
           }
         }
       }

@@ -26,12 +26,13 @@ const policies: Record<MethodName, RetryPolicy> = {
   quote: { effect: "none" },
   // A hold whose response is lost expires, because nobody has its ID. A rejected one commits its booking ID.
   hold: writePolicy,
-  keepAlive: { effect: "none" },
-  commitHold: { ...writePolicy, isFinal: ({ code }) => code === "aborted" || code === "expired" },
-  abortHold: writePolicy,
+  keepAlive: { effect: "none", runsProcedures: false },
+  commitHold: { ...writePolicy, runsProcedures: false, isFinal: ({ code }) => code === "aborted" || code === "expired" },
+  abortHold: { ...writePolicy, runsProcedures: false },
   adjustInventory: writePolicy,
-  readChanges: { effect: "none" },
+  readChanges: { effect: "none", runsProcedures: false },
   listBookings: { effect: "none" },
+  listVoyages: { effect: "none" },
   findFreeWindows: { effect: "none" },
 };
 

@@ -1,4 +1,4 @@
-// The client of fencetx. docs/typescript.md describes it.
+// The client of fencetx. docs/guides/typescript.md describes it.
 
 export type { ClientOptions } from "./channel.js";
 export { Client, type RunOptions, type SnapshotOptions, type TransactionOptions, type TransactionState } from "./client.js";

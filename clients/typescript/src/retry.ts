@@ -3,6 +3,7 @@
 
 import type { Attempt } from "./endpoint.js";
 import { FencetxError, getCopyError, hasAbortedOutcome, hasRecordedOutcome, isTransientRefusal, timeoutReason } from "./errors.js";
+import { NodeLossGuard, repeatedNodeLossReason } from "./nodeloss.js";
 import { waitForFirst } from "./signal.js";
 
 /** RetryOptions limit a request and its retries. */
@@ -28,6 +29,8 @@ export interface RetryPolicy {
    * answer is one, the outcome is unknown.
    */
   isUndecided?: (error: FencetxError) => boolean;
+  /** Marks a request that runs an application's code, and so is not repeated after the loss of two nodes. */
+  runsProcedures?: boolean;
 }
 
 const defaultTimeoutMs = 30_000;
@@ -54,6 +57,7 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
   let unknownError: FencetxError | undefined;
   let retryableError: FencetxError | undefined;
   let undecidedError: FencetxError | undefined;
+  const nodeLosses = policy.runsProcedures ? new NodeLossGuard() : undefined;
   for (let attemptCount = 1; ; attemptCount++) {
     let failure: unknown;
     try {
@@ -83,7 +87,11 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
       if (isUnknown) {
         unknownError ??= error;
       }
-      if (isUnknown ? policy.effect === "idempotent" : error.retryClass !== "never") {
+      const finalMessage = nodeLosses?.checkAttempt(error);
+      if (finalMessage !== undefined) {
+        throw new FencetxError(unknownError === undefined ? "unavailable" : "outcome_unknown", finalMessage, { reason: repeatedNodeLossReason, cause: error });
+      }
+      if (isUnknown ? policy.effect === "idempotent" : error.retryClass !== "never" && !isOversubscribed(error)) {
         retryableError = error;
         if (attemptCount < maxAttempts && (await waitForBackoff(attemptCount, error.retryAfterMs, deadline, signal))) {
           continue;
@@ -98,6 +106,11 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
     }
     throw undecidedError ?? failure;
   }
+}
+
+/** isOversubscribed reports the conflict of a counter with far more requests than stock, whose load retries would multiply. */
+function isOversubscribed(error: FencetxError): boolean {
+  return error.code === "conflict" && error.reason === "oversubscribed";
 }
 
 function newUndecidedError(cause: FencetxError): FencetxError {

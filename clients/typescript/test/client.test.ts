@@ -116,6 +116,13 @@ test("conflicting transactions are retried until each commits once", async (t) =
   assert.equal(await readCounter(), 8n);
 });
 
+test("an oversubscribed counter is not retried", async (t) => {
+  let attemptCount = 0;
+  const failAttempt = () => Promise.reject(new FencetxError("conflict", `attempt ${++attemptCount}`, { reason: "oversubscribed" }));
+  await assert.rejects(createClient(t).runTransaction(failAttempt, { maxAttempts: 3 }), { code: "conflict", reason: "oversubscribed" });
+  assert.equal(attemptCount, 1);
+});
+
 test("a run that conflicts keeps its age and ends with a known outcome", async (t) => {
   const { client, proxy } = await createProxiedClient(t, false);
   const holder = await client.beginTransaction();

@@ -1,4 +1,4 @@
-// The example of docs/typescript.md. Its arguments are the URLs of nodes that have the sample inventory.
+// The example of docs/guides/typescript.md. Its arguments are the URLs of nodes that have the sample inventory.
 
 import { Client, isFencetxError } from "@galloway-freight/fencetx";
 import { BookingStatus, createFreightClient } from "@galloway-freight/fencetx/freight";

@@ -663,6 +663,8 @@ type NodeStatus struct {
 	PeerConnections uint32 `protobuf:"varint,21,opt,name=peer_connections,json=peerConnections,proto3" json:"peer_connections,omitempty"`
 	// Empty unless a port other than that of url serves gRPC.
 	GrpcUrl string `protobuf:"bytes,70,opt,name=grpc_url,json=grpcUrl,proto3" json:"grpc_url,omitempty"`
+	// fencetx.Application.Version.
+	ApplicationVersion string `protobuf:"bytes,90,opt,name=application_version,json=applicationVersion,proto3" json:"application_version,omitempty"`
 	// The binary's release.
 	Release string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
 	// The binary's cluster version.
@@ -692,8 +694,14 @@ type NodeStatus struct {
 	SilentPeers []string `protobuf:"bytes,143,rep,name=silent_peers,json=silentPeers,proto3" json:"silent_peers,omitempty"`
 	// A description of each injected clock fault, link fault and disk stall that is in effect.
 	InjectedFaults []string `protobuf:"bytes,181,rep,name=injected_faults,json=injectedFaults,proto3" json:"injected_faults,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent for the first 5 s after a start.
+	Load *NodeLoad `protobuf:"bytes,190,opt,name=load,proto3" json:"load,omitempty"`
+	// Present if the node runs the planner of its site.
+	Planner *PlannerStatus `protobuf:"bytes,191,opt,name=planner,proto3" json:"planner,omitempty"`
+	// Present if the node runs the continuous backup.
+	Backup        *BackupStatus `protobuf:"bytes,200,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -880,6 +888,13 @@ func (x *NodeStatus) GetGrpcUrl() string {
 	return ""
 }
 
+func (x *NodeStatus) GetApplicationVersion() string {
+	if x != nil {
+		return x.ApplicationVersion
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetRelease() string {
 	if x != nil {
 		return x.Release
@@ -988,6 +1003,27 @@ func (x *NodeStatus) GetSilentPeers() []string {
 func (x *NodeStatus) GetInjectedFaults() []string {
 	if x != nil {
 		return x.InjectedFaults
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLoad() *NodeLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetPlanner() *PlannerStatus {
+	if x != nil {
+		return x.Planner
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetBackup() *BackupStatus {
+	if x != nil {
+		return x.Backup
 	}
 	return nil
 }
@@ -1168,8 +1204,10 @@ type ReplicaStatus struct {
 	VerifiedIndex uint64 `protobuf:"varint,73,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	// Another replica has other records, and no quorum confirms these.
 	IsDigestDisputed bool `protobuf:"varint,74,opt,name=is_digest_disputed,json=isDigestDisputed,proto3" json:"is_digest_disputed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader does not serve, because its log has a transaction of a group that the node's topology lacks.
+	AwaitsTopology bool `protobuf:"varint,76,opt,name=awaits_topology,json=awaitsTopology,proto3" json:"awaits_topology,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1401,6 +1439,13 @@ func (x *ReplicaStatus) GetVerifiedIndex() uint64 {
 func (x *ReplicaStatus) GetIsDigestDisputed() bool {
 	if x != nil {
 		return x.IsDigestDisputed
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetAwaitsTopology() bool {
+	if x != nil {
+		return x.AwaitsTopology
 	}
 	return false
 }
@@ -2239,7 +2284,9 @@ type TopologyChange struct {
 	// The three nodes of "record-voters".
 	Voters []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The three nodes on which the groups of "add-site" start. The cluster selects them, and ignores those of a goal.
-	Creators      []*Creator `protobuf:"bytes,11,rep,name=creators,proto3" json:"creators,omitempty"`
+	Creators []*Creator `protobuf:"bytes,11,rep,name=creators,proto3" json:"creators,omitempty"`
+	// Set for "move-records", which is never a goal. Its source is `group`.
+	Move          *RecordMove `protobuf:"bytes,12,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,6 +2398,90 @@ func (x *TopologyChange) GetCreators() []*Creator {
 	return nil
 }
 
+func (x *TopologyChange) GetMove() *RecordMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// RecordMove gives the shard `target` a range of hashes, and the source's global partitions in a range of numbers. Both exclude their upper bound.
+type RecordMove struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Target         string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Lower          uint64                 `protobuf:"varint,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper          uint64                 `protobuf:"varint,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	LowerPartition uint64                 `protobuf:"varint,4,opt,name=lower_partition,json=lowerPartition,proto3" json:"lower_partition,omitempty"`
+	UpperPartition uint64                 `protobuf:"varint,5,opt,name=upper_partition,json=upperPartition,proto3" json:"upper_partition,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordMove) Reset() {
+	*x = RecordMove{}
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordMove) ProtoMessage() {}
+
+func (x *RecordMove) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
+func (*RecordMove) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RecordMove) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *RecordMove) GetLower() uint64 {
+	if x != nil {
+		return x.Lower
+	}
+	return 0
+}
+
+func (x *RecordMove) GetUpper() uint64 {
+	if x != nil {
+		return x.Upper
+	}
+	return 0
+}
+
+func (x *RecordMove) GetLowerPartition() uint64 {
+	if x != nil {
+		return x.LowerPartition
+	}
+	return 0
+}
+
+func (x *RecordMove) GetUpperPartition() uint64 {
+	if x != nil {
+		return x.UpperPartition
+	}
+	return 0
+}
+
 // Creator identifies a node's data directory, by its token, and the node's process, by its incarnation.
 type Creator struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2363,7 +2494,7 @@ type Creator struct {
 
 func (x *Creator) Reset() {
 	*x = Creator{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2506,7 @@ func (x *Creator) String() string {
 func (*Creator) ProtoMessage() {}
 
 func (x *Creator) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2519,7 @@ func (x *Creator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Creator.ProtoReflect.Descriptor instead.
 func (*Creator) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Creator) GetNode() string {
@@ -2431,7 +2562,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2574,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2587,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupPlacement) GetName() string {
@@ -2509,7 +2640,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2652,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2665,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type GetTopologyResponse struct {
@@ -2550,7 +2681,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2693,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2706,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetTopologyResponse) GetIdentity() string {
@@ -2614,7 +2745,7 @@ type ChangeTopologyRequest struct {
 
 func (x *ChangeTopologyRequest) Reset() {
 	*x = ChangeTopologyRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2757,7 @@ func (x *ChangeTopologyRequest) String() string {
 func (*ChangeTopologyRequest) ProtoMessage() {}
 
 func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2770,7 @@ func (x *ChangeTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeTopologyRequest) GetGoal() *TopologyChange {
@@ -2679,7 +2810,7 @@ type ChangeTopologyResponse struct {
 
 func (x *ChangeTopologyResponse) Reset() {
 	*x = ChangeTopologyResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2822,7 @@ func (x *ChangeTopologyResponse) String() string {
 func (*ChangeTopologyResponse) ProtoMessage() {}
 
 func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2835,7 @@ func (x *ChangeTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeTopologyResponse) GetIsDone() bool {
@@ -2751,7 +2882,7 @@ type YieldLeadershipRequest struct {
 
 func (x *YieldLeadershipRequest) Reset() {
 	*x = YieldLeadershipRequest{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2894,7 @@ func (x *YieldLeadershipRequest) String() string {
 func (*YieldLeadershipRequest) ProtoMessage() {}
 
 func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2907,7 @@ func (x *YieldLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *YieldLeadershipRequest) GetGroupId() uint32 {
@@ -2794,7 +2925,7 @@ type YieldLeadershipResponse struct {
 
 func (x *YieldLeadershipResponse) Reset() {
 	*x = YieldLeadershipResponse{}
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2937,7 @@ func (x *YieldLeadershipResponse) String() string {
 func (*YieldLeadershipResponse) ProtoMessage() {}
 
 func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_fencetx_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,14 +2950,14 @@ func (x *YieldLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*YieldLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 var File_fencetx_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/bootstrap.proto\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1ffencetx/admin/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
+	"\x1cfencetx/admin/v1/admin.proto\x12\x10fencetx.admin.v1\x1a\x1dfencetx/admin/v1/backup.proto\x1a fencetx/admin/v1/balancing.proto\x1a fencetx/admin/v1/bootstrap.proto\x1a fencetx/admin/v1/directory.proto\x1a\x1efencetx/admin/v1/inspect.proto\x1a\x1bfencetx/admin/v1/load.proto\x1a\x1ffencetx/admin/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x16\n" +
 	"\x14GetNodeStatusRequest\"M\n" +
 	"\x15GetNodeStatusResponse\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.fencetx.admin.v1.NodeStatusR\x06status\"\x19\n" +
@@ -2873,7 +3004,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\x89\r\n" +
+	"waitingFor\"\xe0\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2905,7 +3036,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"hotRecords\x12)\n" +
 	"\x10topology_version\x18\x14 \x01(\rR\x0ftopologyVersion\x12)\n" +
 	"\x10peer_connections\x18\x15 \x01(\rR\x0fpeerConnections\x12\x19\n" +
-	"\bgrpc_url\x18F \x01(\tR\agrpcUrl\x12\x18\n" +
+	"\bgrpc_url\x18F \x01(\tR\agrpcUrl\x12/\n" +
+	"\x13application_version\x18Z \x01(\tR\x12applicationVersion\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12'\n" +
 	"\x0fcluster_version\x18+ \x01(\rR\x0eclusterVersion\x12G\n" +
 	"\fcertificates\x18, \x03(\v2#.fencetx.admin.v1.CertificateStatusR\fcertificates\x12+\n" +
@@ -2923,7 +3055,10 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"slow_delay\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tslowDelay\x12&\n" +
 	"\x0edetoured_peers\x18\x8e\x01 \x03(\tR\rdetouredPeers\x12\"\n" +
 	"\fsilent_peers\x18\x8f\x01 \x03(\tR\vsilentPeers\x12(\n" +
-	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaultsJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x06\b\xb4\x01\x10\xb5\x01J\x04\b@\x10AJ\x04\bA\x10B\"v\n" +
+	"\x0finjected_faults\x18\xb5\x01 \x03(\tR\x0einjectedFaults\x12/\n" +
+	"\x04load\x18\xbe\x01 \x01(\v2\x1a.fencetx.admin.v1.NodeLoadR\x04load\x12:\n" +
+	"\aplanner\x18\xbf\x01 \x01(\v2\x1f.fencetx.admin.v1.PlannerStatusR\aplanner\x127\n" +
+	"\x06backup\x18\xc8\x01 \x01(\v2\x1e.fencetx.admin.v1.BackupStatusR\x06backupJ\x04\b)\x10*J\x04\b*\x10+J\x06\b\x90\x01\x10\x91\x01J\x06\b\xb4\x01\x10\xb5\x01J\x04\b@\x10AJ\x04\bA\x10B\"v\n" +
 	"\vScrubStatus\x12\x1d\n" +
 	"\n" +
 	"pass_count\x18\x01 \x01(\x04R\tpassCount\x12\x1a\n" +
@@ -2933,7 +3068,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xc5\b\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xee\b\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -2968,7 +3103,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x15is_checkpoint_damaged\x18G \x01(\bR\x13isCheckpointDamaged\x12!\n" +
 	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
 	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
-	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputedJ\x04\b5\x106J\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\x92\x02\n" +
+	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputed\x12'\n" +
+	"\x0fawaits_topology\x18L \x01(\bR\x0eawaitsTopologyJ\x04\b5\x106J\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\x92\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -3034,7 +3170,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\v2(.fencetx.admin.v1.InjectLinkFaultRequestH\x00R\x04link\x12>\n" +
 	"\x04disk\x18\x04 \x01(\v2(.fencetx.admin.v1.InjectDiskFaultRequestH\x00R\x04diskB\a\n" +
 	"\x05fault\"\x19\n" +
-	"\x17InjectSiteFaultResponse\"\xee\x02\n" +
+	"\x17InjectSiteFaultResponse\"\xa0\x03\n" +
 	"\x0eTopologyChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -3048,7 +3184,15 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\rreplica_sites\x18\t \x03(\tR\freplicaSites\x12\x16\n" +
 	"\x06voters\x18\n" +
 	" \x03(\tR\x06voters\x125\n" +
-	"\bcreators\x18\v \x03(\v2\x19.fencetx.admin.v1.CreatorR\bcreators\"U\n" +
+	"\bcreators\x18\v \x03(\v2\x19.fencetx.admin.v1.CreatorR\bcreators\x120\n" +
+	"\x04move\x18\f \x01(\v2\x1c.fencetx.admin.v1.RecordMoveR\x04move\"\xa2\x01\n" +
+	"\n" +
+	"RecordMove\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\x04R\x05lower\x12\x14\n" +
+	"\x05upper\x18\x03 \x01(\x04R\x05upper\x12'\n" +
+	"\x0flower_partition\x18\x04 \x01(\x04R\x0elowerPartition\x12'\n" +
+	"\x0fupper_partition\x18\x05 \x01(\x04R\x0eupperPartition\"U\n" +
 	"\aCreator\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12 \n" +
@@ -3117,7 +3261,7 @@ func file_fencetx_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_admin_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fencetx_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),        // 0: fencetx.admin.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),       // 1: fencetx.admin.v1.GetNodeStatusResponse
@@ -3144,145 +3288,153 @@ var file_fencetx_admin_v1_admin_proto_goTypes = []any{
 	(*InjectSiteFaultRequest)(nil),      // 22: fencetx.admin.v1.InjectSiteFaultRequest
 	(*InjectSiteFaultResponse)(nil),     // 23: fencetx.admin.v1.InjectSiteFaultResponse
 	(*TopologyChange)(nil),              // 24: fencetx.admin.v1.TopologyChange
-	(*Creator)(nil),                     // 25: fencetx.admin.v1.Creator
-	(*GroupPlacement)(nil),              // 26: fencetx.admin.v1.GroupPlacement
-	(*GetTopologyRequest)(nil),          // 27: fencetx.admin.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),         // 28: fencetx.admin.v1.GetTopologyResponse
-	(*ChangeTopologyRequest)(nil),       // 29: fencetx.admin.v1.ChangeTopologyRequest
-	(*ChangeTopologyResponse)(nil),      // 30: fencetx.admin.v1.ChangeTopologyResponse
-	(*YieldLeadershipRequest)(nil),      // 31: fencetx.admin.v1.YieldLeadershipRequest
-	(*YieldLeadershipResponse)(nil),     // 32: fencetx.admin.v1.YieldLeadershipResponse
-	(*Target)(nil),                      // 33: fencetx.admin.v1.Target
-	(*durationpb.Duration)(nil),         // 34: google.protobuf.Duration
-	(*Gap)(nil),                         // 35: fencetx.admin.v1.Gap
-	(*Histogram)(nil),                   // 36: fencetx.admin.v1.Histogram
-	(*HotRecord)(nil),                   // 37: fencetx.admin.v1.HotRecord
-	(*DirectoryStatus)(nil),             // 38: fencetx.admin.v1.DirectoryStatus
-	(*timestamppb.Timestamp)(nil),       // 39: google.protobuf.Timestamp
-	(*LossEvidence)(nil),                // 40: fencetx.admin.v1.LossEvidence
-	(*BootstrapRequest)(nil),            // 41: fencetx.admin.v1.BootstrapRequest
-	(*GetBootstrapReportRequest)(nil),   // 42: fencetx.admin.v1.GetBootstrapReportRequest
-	(*ApplyBootstrapPlanRequest)(nil),   // 43: fencetx.admin.v1.ApplyBootstrapPlanRequest
-	(*GetOverviewRequest)(nil),          // 44: fencetx.admin.v1.GetOverviewRequest
-	(*GetLoadRequest)(nil),              // 45: fencetx.admin.v1.GetLoadRequest
-	(*ListTransactionsRequest)(nil),     // 46: fencetx.admin.v1.ListTransactionsRequest
-	(*GetTransactionRequest)(nil),       // 47: fencetx.admin.v1.GetTransactionRequest
-	(*GetLocksRequest)(nil),             // 48: fencetx.admin.v1.GetLocksRequest
-	(*AbortTransactionRequest)(nil),     // 49: fencetx.admin.v1.AbortTransactionRequest
-	(*InjectResourceFaultRequest)(nil),  // 50: fencetx.admin.v1.InjectResourceFaultRequest
-	(*RecoverRequest)(nil),              // 51: fencetx.admin.v1.RecoverRequest
-	(*RunRecoveryStepRequest)(nil),      // 52: fencetx.admin.v1.RunRecoveryStepRequest
-	(*BootstrapResponse)(nil),           // 53: fencetx.admin.v1.BootstrapResponse
-	(*GetBootstrapReportResponse)(nil),  // 54: fencetx.admin.v1.GetBootstrapReportResponse
-	(*ApplyBootstrapPlanResponse)(nil),  // 55: fencetx.admin.v1.ApplyBootstrapPlanResponse
-	(*GetOverviewResponse)(nil),         // 56: fencetx.admin.v1.GetOverviewResponse
-	(*GetLoadResponse)(nil),             // 57: fencetx.admin.v1.GetLoadResponse
-	(*ListTransactionsResponse)(nil),    // 58: fencetx.admin.v1.ListTransactionsResponse
-	(*GetTransactionResponse)(nil),      // 59: fencetx.admin.v1.GetTransactionResponse
-	(*GetLocksResponse)(nil),            // 60: fencetx.admin.v1.GetLocksResponse
-	(*AbortTransactionResponse)(nil),    // 61: fencetx.admin.v1.AbortTransactionResponse
-	(*InjectResourceFaultResponse)(nil), // 62: fencetx.admin.v1.InjectResourceFaultResponse
-	(*RecoverResponse)(nil),             // 63: fencetx.admin.v1.RecoverResponse
-	(*RunRecoveryStepResponse)(nil),     // 64: fencetx.admin.v1.RunRecoveryStepResponse
+	(*RecordMove)(nil),                  // 25: fencetx.admin.v1.RecordMove
+	(*Creator)(nil),                     // 26: fencetx.admin.v1.Creator
+	(*GroupPlacement)(nil),              // 27: fencetx.admin.v1.GroupPlacement
+	(*GetTopologyRequest)(nil),          // 28: fencetx.admin.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),         // 29: fencetx.admin.v1.GetTopologyResponse
+	(*ChangeTopologyRequest)(nil),       // 30: fencetx.admin.v1.ChangeTopologyRequest
+	(*ChangeTopologyResponse)(nil),      // 31: fencetx.admin.v1.ChangeTopologyResponse
+	(*YieldLeadershipRequest)(nil),      // 32: fencetx.admin.v1.YieldLeadershipRequest
+	(*YieldLeadershipResponse)(nil),     // 33: fencetx.admin.v1.YieldLeadershipResponse
+	(*Target)(nil),                      // 34: fencetx.admin.v1.Target
+	(*durationpb.Duration)(nil),         // 35: google.protobuf.Duration
+	(*Gap)(nil),                         // 36: fencetx.admin.v1.Gap
+	(*Histogram)(nil),                   // 37: fencetx.admin.v1.Histogram
+	(*HotRecord)(nil),                   // 38: fencetx.admin.v1.HotRecord
+	(*DirectoryStatus)(nil),             // 39: fencetx.admin.v1.DirectoryStatus
+	(*NodeLoad)(nil),                    // 40: fencetx.admin.v1.NodeLoad
+	(*PlannerStatus)(nil),               // 41: fencetx.admin.v1.PlannerStatus
+	(*BackupStatus)(nil),                // 42: fencetx.admin.v1.BackupStatus
+	(*timestamppb.Timestamp)(nil),       // 43: google.protobuf.Timestamp
+	(*LossEvidence)(nil),                // 44: fencetx.admin.v1.LossEvidence
+	(*BootstrapRequest)(nil),            // 45: fencetx.admin.v1.BootstrapRequest
+	(*GetBootstrapReportRequest)(nil),   // 46: fencetx.admin.v1.GetBootstrapReportRequest
+	(*ApplyBootstrapPlanRequest)(nil),   // 47: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*GetOverviewRequest)(nil),          // 48: fencetx.admin.v1.GetOverviewRequest
+	(*GetLoadRequest)(nil),              // 49: fencetx.admin.v1.GetLoadRequest
+	(*ListTransactionsRequest)(nil),     // 50: fencetx.admin.v1.ListTransactionsRequest
+	(*GetTransactionRequest)(nil),       // 51: fencetx.admin.v1.GetTransactionRequest
+	(*GetLocksRequest)(nil),             // 52: fencetx.admin.v1.GetLocksRequest
+	(*AbortTransactionRequest)(nil),     // 53: fencetx.admin.v1.AbortTransactionRequest
+	(*InjectResourceFaultRequest)(nil),  // 54: fencetx.admin.v1.InjectResourceFaultRequest
+	(*RecoverRequest)(nil),              // 55: fencetx.admin.v1.RecoverRequest
+	(*RunRecoveryStepRequest)(nil),      // 56: fencetx.admin.v1.RunRecoveryStepRequest
+	(*BootstrapResponse)(nil),           // 57: fencetx.admin.v1.BootstrapResponse
+	(*GetBootstrapReportResponse)(nil),  // 58: fencetx.admin.v1.GetBootstrapReportResponse
+	(*ApplyBootstrapPlanResponse)(nil),  // 59: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*GetOverviewResponse)(nil),         // 60: fencetx.admin.v1.GetOverviewResponse
+	(*GetLoadResponse)(nil),             // 61: fencetx.admin.v1.GetLoadResponse
+	(*ListTransactionsResponse)(nil),    // 62: fencetx.admin.v1.ListTransactionsResponse
+	(*GetTransactionResponse)(nil),      // 63: fencetx.admin.v1.GetTransactionResponse
+	(*GetLocksResponse)(nil),            // 64: fencetx.admin.v1.GetLocksResponse
+	(*AbortTransactionResponse)(nil),    // 65: fencetx.admin.v1.AbortTransactionResponse
+	(*InjectResourceFaultResponse)(nil), // 66: fencetx.admin.v1.InjectResourceFaultResponse
+	(*RecoverResponse)(nil),             // 67: fencetx.admin.v1.RecoverResponse
+	(*RunRecoveryStepResponse)(nil),     // 68: fencetx.admin.v1.RunRecoveryStepResponse
 }
 var file_fencetx_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 0: fencetx.admin.v1.GetNodeStatusResponse.status:type_name -> fencetx.admin.v1.NodeStatus
 	6,  // 1: fencetx.admin.v1.GetClusterStatusResponse.status:type_name -> fencetx.admin.v1.ClusterStatus
-	33, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
+	34, // 2: fencetx.admin.v1.GetSiteStatusRequest.target:type_name -> fencetx.admin.v1.Target
 	9,  // 3: fencetx.admin.v1.GetSiteStatusResponse.nodes:type_name -> fencetx.admin.v1.NodeStatus
 	7,  // 4: fencetx.admin.v1.GetSiteStatusResponse.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
-	34, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
-	34, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
+	35, // 5: fencetx.admin.v1.ClusterStatus.deadline:type_name -> google.protobuf.Duration
+	35, // 6: fencetx.admin.v1.ClusterStatus.skew_bound:type_name -> google.protobuf.Duration
 	7,  // 7: fencetx.admin.v1.ClusterStatus.unreachable_nodes:type_name -> fencetx.admin.v1.UnreachableNode
 	8,  // 8: fencetx.admin.v1.ClusterStatus.recovering_replicas:type_name -> fencetx.admin.v1.RecoveringReplica
-	34, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
+	35, // 9: fencetx.admin.v1.ClusterStatus.max_clock_skew:type_name -> google.protobuf.Duration
 	13, // 10: fencetx.admin.v1.ClusterStatus.usage:type_name -> fencetx.admin.v1.Usage
 	13, // 11: fencetx.admin.v1.ClusterStatus.orphan_usage:type_name -> fencetx.admin.v1.Usage
 	14, // 12: fencetx.admin.v1.ClusterStatus.counters:type_name -> fencetx.admin.v1.Counters
 	9,  // 13: fencetx.admin.v1.ClusterStatus.nodes:type_name -> fencetx.admin.v1.NodeStatus
-	26, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
-	35, // 15: fencetx.admin.v1.ClusterStatus.gaps:type_name -> fencetx.admin.v1.Gap
-	34, // 16: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
+	27, // 14: fencetx.admin.v1.ClusterStatus.changing_groups:type_name -> fencetx.admin.v1.GroupPlacement
+	36, // 15: fencetx.admin.v1.ClusterStatus.gaps:type_name -> fencetx.admin.v1.Gap
+	35, // 16: fencetx.admin.v1.NodeStatus.clock_skew:type_name -> google.protobuf.Duration
 	12, // 17: fencetx.admin.v1.NodeStatus.replicas:type_name -> fencetx.admin.v1.ReplicaStatus
 	13, // 18: fencetx.admin.v1.NodeStatus.coordinators:type_name -> fencetx.admin.v1.Usage
 	14, // 19: fencetx.admin.v1.NodeStatus.counters:type_name -> fencetx.admin.v1.Counters
 	15, // 20: fencetx.admin.v1.NodeStatus.process:type_name -> fencetx.admin.v1.ProcessStatus
-	36, // 21: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
-	37, // 22: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
+	37, // 21: fencetx.admin.v1.NodeStatus.one_shot_durations:type_name -> fencetx.admin.v1.Histogram
+	38, // 22: fencetx.admin.v1.NodeStatus.hot_records:type_name -> fencetx.admin.v1.HotRecord
 	11, // 23: fencetx.admin.v1.NodeStatus.certificates:type_name -> fencetx.admin.v1.CertificateStatus
-	25, // 24: fencetx.admin.v1.NodeStatus.creator:type_name -> fencetx.admin.v1.Creator
+	26, // 24: fencetx.admin.v1.NodeStatus.creator:type_name -> fencetx.admin.v1.Creator
 	10, // 25: fencetx.admin.v1.NodeStatus.scrub:type_name -> fencetx.admin.v1.ScrubStatus
-	38, // 26: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
-	34, // 27: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
-	39, // 28: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
-	39, // 29: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
-	40, // 30: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
-	40, // 31: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
-	34, // 32: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
-	34, // 33: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
-	34, // 34: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
-	34, // 35: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
-	34, // 36: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
-	34, // 37: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
-	34, // 38: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
-	16, // 39: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
-	18, // 40: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
-	20, // 41: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
-	25, // 42: fencetx.admin.v1.TopologyChange.creators:type_name -> fencetx.admin.v1.Creator
-	24, // 43: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
-	26, // 44: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
-	24, // 45: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 46: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
-	24, // 47: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
-	0,  // 48: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
-	2,  // 49: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
-	4,  // 50: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
-	41, // 51: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
-	42, // 52: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
-	43, // 53: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
-	44, // 54: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
-	45, // 55: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
-	46, // 56: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
-	47, // 57: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
-	48, // 58: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
-	49, // 59: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
-	16, // 60: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
-	18, // 61: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
-	20, // 62: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
-	50, // 63: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
-	22, // 64: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
-	51, // 65: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
-	52, // 66: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
-	27, // 67: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
-	29, // 68: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
-	31, // 69: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
-	1,  // 70: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
-	3,  // 71: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
-	5,  // 72: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
-	53, // 73: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
-	54, // 74: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
-	55, // 75: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
-	56, // 76: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
-	57, // 77: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
-	58, // 78: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
-	59, // 79: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
-	60, // 80: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
-	61, // 81: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
-	17, // 82: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
-	19, // 83: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
-	21, // 84: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
-	62, // 85: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
-	23, // 86: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
-	63, // 87: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
-	64, // 88: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
-	28, // 89: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
-	30, // 90: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
-	32, // 91: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
-	70, // [70:92] is the sub-list for method output_type
-	48, // [48:70] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	39, // 26: fencetx.admin.v1.NodeStatus.directory:type_name -> fencetx.admin.v1.DirectoryStatus
+	35, // 27: fencetx.admin.v1.NodeStatus.slow_delay:type_name -> google.protobuf.Duration
+	40, // 28: fencetx.admin.v1.NodeStatus.load:type_name -> fencetx.admin.v1.NodeLoad
+	41, // 29: fencetx.admin.v1.NodeStatus.planner:type_name -> fencetx.admin.v1.PlannerStatus
+	42, // 30: fencetx.admin.v1.NodeStatus.backup:type_name -> fencetx.admin.v1.BackupStatus
+	43, // 31: fencetx.admin.v1.CertificateStatus.expire_time:type_name -> google.protobuf.Timestamp
+	43, // 32: fencetx.admin.v1.ReplicaStatus.log_time:type_name -> google.protobuf.Timestamp
+	44, // 33: fencetx.admin.v1.ReplicaStatus.loss:type_name -> fencetx.admin.v1.LossEvidence
+	44, // 34: fencetx.admin.v1.ReplicaStatus.accepted_loss:type_name -> fencetx.admin.v1.LossEvidence
+	35, // 35: fencetx.admin.v1.Usage.oldest_age:type_name -> google.protobuf.Duration
+	35, // 36: fencetx.admin.v1.ProcessStatus.uptime:type_name -> google.protobuf.Duration
+	35, // 37: fencetx.admin.v1.ProcessStatus.cpu_time:type_name -> google.protobuf.Duration
+	35, // 38: fencetx.admin.v1.InjectClockFaultRequest.step:type_name -> google.protobuf.Duration
+	35, // 39: fencetx.admin.v1.InjectClockFaultRequest.monotonic_step:type_name -> google.protobuf.Duration
+	35, // 40: fencetx.admin.v1.InjectLinkFaultRequest.delay:type_name -> google.protobuf.Duration
+	35, // 41: fencetx.admin.v1.InjectDiskFaultRequest.stall:type_name -> google.protobuf.Duration
+	16, // 42: fencetx.admin.v1.InjectSiteFaultRequest.clock:type_name -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 43: fencetx.admin.v1.InjectSiteFaultRequest.link:type_name -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 44: fencetx.admin.v1.InjectSiteFaultRequest.disk:type_name -> fencetx.admin.v1.InjectDiskFaultRequest
+	26, // 45: fencetx.admin.v1.TopologyChange.creators:type_name -> fencetx.admin.v1.Creator
+	25, // 46: fencetx.admin.v1.TopologyChange.move:type_name -> fencetx.admin.v1.RecordMove
+	24, // 47: fencetx.admin.v1.GetTopologyResponse.changes:type_name -> fencetx.admin.v1.TopologyChange
+	27, // 48: fencetx.admin.v1.GetTopologyResponse.groups:type_name -> fencetx.admin.v1.GroupPlacement
+	24, // 49: fencetx.admin.v1.ChangeTopologyRequest.goal:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 50: fencetx.admin.v1.ChangeTopologyResponse.committed:type_name -> fencetx.admin.v1.TopologyChange
+	24, // 51: fencetx.admin.v1.ChangeTopologyResponse.requested:type_name -> fencetx.admin.v1.TopologyChange
+	0,  // 52: fencetx.admin.v1.AdminService.GetNodeStatus:input_type -> fencetx.admin.v1.GetNodeStatusRequest
+	2,  // 53: fencetx.admin.v1.AdminService.GetClusterStatus:input_type -> fencetx.admin.v1.GetClusterStatusRequest
+	4,  // 54: fencetx.admin.v1.AdminService.GetSiteStatus:input_type -> fencetx.admin.v1.GetSiteStatusRequest
+	45, // 55: fencetx.admin.v1.AdminService.Bootstrap:input_type -> fencetx.admin.v1.BootstrapRequest
+	46, // 56: fencetx.admin.v1.AdminService.GetBootstrapReport:input_type -> fencetx.admin.v1.GetBootstrapReportRequest
+	47, // 57: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:input_type -> fencetx.admin.v1.ApplyBootstrapPlanRequest
+	48, // 58: fencetx.admin.v1.AdminService.GetOverview:input_type -> fencetx.admin.v1.GetOverviewRequest
+	49, // 59: fencetx.admin.v1.AdminService.GetLoad:input_type -> fencetx.admin.v1.GetLoadRequest
+	50, // 60: fencetx.admin.v1.AdminService.ListTransactions:input_type -> fencetx.admin.v1.ListTransactionsRequest
+	51, // 61: fencetx.admin.v1.AdminService.GetTransaction:input_type -> fencetx.admin.v1.GetTransactionRequest
+	52, // 62: fencetx.admin.v1.AdminService.GetLocks:input_type -> fencetx.admin.v1.GetLocksRequest
+	53, // 63: fencetx.admin.v1.AdminService.AbortTransaction:input_type -> fencetx.admin.v1.AbortTransactionRequest
+	16, // 64: fencetx.admin.v1.AdminService.InjectClockFault:input_type -> fencetx.admin.v1.InjectClockFaultRequest
+	18, // 65: fencetx.admin.v1.AdminService.InjectLinkFault:input_type -> fencetx.admin.v1.InjectLinkFaultRequest
+	20, // 66: fencetx.admin.v1.AdminService.InjectDiskFault:input_type -> fencetx.admin.v1.InjectDiskFaultRequest
+	54, // 67: fencetx.admin.v1.AdminService.InjectResourceFault:input_type -> fencetx.admin.v1.InjectResourceFaultRequest
+	22, // 68: fencetx.admin.v1.AdminService.InjectSiteFault:input_type -> fencetx.admin.v1.InjectSiteFaultRequest
+	55, // 69: fencetx.admin.v1.AdminService.Recover:input_type -> fencetx.admin.v1.RecoverRequest
+	56, // 70: fencetx.admin.v1.AdminService.RunRecoveryStep:input_type -> fencetx.admin.v1.RunRecoveryStepRequest
+	28, // 71: fencetx.admin.v1.AdminService.GetTopology:input_type -> fencetx.admin.v1.GetTopologyRequest
+	30, // 72: fencetx.admin.v1.AdminService.ChangeTopology:input_type -> fencetx.admin.v1.ChangeTopologyRequest
+	32, // 73: fencetx.admin.v1.AdminService.YieldLeadership:input_type -> fencetx.admin.v1.YieldLeadershipRequest
+	1,  // 74: fencetx.admin.v1.AdminService.GetNodeStatus:output_type -> fencetx.admin.v1.GetNodeStatusResponse
+	3,  // 75: fencetx.admin.v1.AdminService.GetClusterStatus:output_type -> fencetx.admin.v1.GetClusterStatusResponse
+	5,  // 76: fencetx.admin.v1.AdminService.GetSiteStatus:output_type -> fencetx.admin.v1.GetSiteStatusResponse
+	57, // 77: fencetx.admin.v1.AdminService.Bootstrap:output_type -> fencetx.admin.v1.BootstrapResponse
+	58, // 78: fencetx.admin.v1.AdminService.GetBootstrapReport:output_type -> fencetx.admin.v1.GetBootstrapReportResponse
+	59, // 79: fencetx.admin.v1.AdminService.ApplyBootstrapPlan:output_type -> fencetx.admin.v1.ApplyBootstrapPlanResponse
+	60, // 80: fencetx.admin.v1.AdminService.GetOverview:output_type -> fencetx.admin.v1.GetOverviewResponse
+	61, // 81: fencetx.admin.v1.AdminService.GetLoad:output_type -> fencetx.admin.v1.GetLoadResponse
+	62, // 82: fencetx.admin.v1.AdminService.ListTransactions:output_type -> fencetx.admin.v1.ListTransactionsResponse
+	63, // 83: fencetx.admin.v1.AdminService.GetTransaction:output_type -> fencetx.admin.v1.GetTransactionResponse
+	64, // 84: fencetx.admin.v1.AdminService.GetLocks:output_type -> fencetx.admin.v1.GetLocksResponse
+	65, // 85: fencetx.admin.v1.AdminService.AbortTransaction:output_type -> fencetx.admin.v1.AbortTransactionResponse
+	17, // 86: fencetx.admin.v1.AdminService.InjectClockFault:output_type -> fencetx.admin.v1.InjectClockFaultResponse
+	19, // 87: fencetx.admin.v1.AdminService.InjectLinkFault:output_type -> fencetx.admin.v1.InjectLinkFaultResponse
+	21, // 88: fencetx.admin.v1.AdminService.InjectDiskFault:output_type -> fencetx.admin.v1.InjectDiskFaultResponse
+	66, // 89: fencetx.admin.v1.AdminService.InjectResourceFault:output_type -> fencetx.admin.v1.InjectResourceFaultResponse
+	23, // 90: fencetx.admin.v1.AdminService.InjectSiteFault:output_type -> fencetx.admin.v1.InjectSiteFaultResponse
+	67, // 91: fencetx.admin.v1.AdminService.Recover:output_type -> fencetx.admin.v1.RecoverResponse
+	68, // 92: fencetx.admin.v1.AdminService.RunRecoveryStep:output_type -> fencetx.admin.v1.RunRecoveryStepResponse
+	29, // 93: fencetx.admin.v1.AdminService.GetTopology:output_type -> fencetx.admin.v1.GetTopologyResponse
+	31, // 94: fencetx.admin.v1.AdminService.ChangeTopology:output_type -> fencetx.admin.v1.ChangeTopologyResponse
+	33, // 95: fencetx.admin.v1.AdminService.YieldLeadership:output_type -> fencetx.admin.v1.YieldLeadershipResponse
+	74, // [74:96] is the sub-list for method output_type
+	52, // [52:74] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_admin_proto_init() }
@@ -3290,6 +3442,8 @@ func file_fencetx_admin_v1_admin_proto_init() {
 	if File_fencetx_admin_v1_admin_proto != nil {
 		return
 	}
+	file_fencetx_admin_v1_backup_proto_init()
+	file_fencetx_admin_v1_balancing_proto_init()
 	file_fencetx_admin_v1_bootstrap_proto_init()
 	file_fencetx_admin_v1_directory_proto_init()
 	file_fencetx_admin_v1_inspect_proto_init()
@@ -3307,7 +3461,7 @@ func file_fencetx_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_admin_proto_rawDesc), len(file_fencetx_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,9 +35,11 @@ type DirectoryStatus struct {
 	// The shards that the node leads, and that have compared their logs with those of all recovered groups.
 	CheckedShards []string `protobuf:"bytes,10,rep,name=checked_shards,json=checkedShards,proto3" json:"checked_shards,omitempty"`
 	// The gaps of the shards that the node leads.
-	Gaps          []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The shards that the node leads, and that have given up or received records in a split which the topology does not show.
+	UnpublishedShards []string `protobuf:"bytes,12,rep,name=unpublished_shards,json=unpublishedShards,proto3" json:"unpublished_shards,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DirectoryStatus) Reset() {
@@ -115,6 +117,13 @@ func (x *DirectoryStatus) GetCheckedShards() []string {
 func (x *DirectoryStatus) GetGaps() []*Gap {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *DirectoryStatus) GetUnpublishedShards() []string {
+	if x != nil {
+		return x.UnpublishedShards
 	}
 	return nil
 }
@@ -889,7 +898,7 @@ var File_fencetx_admin_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	" fencetx/admin/v1/directory.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\"\xb5\x02\n" +
+	" fencetx/admin/v1/directory.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\"\xe4\x02\n" +
 	"\x0fDirectoryStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
@@ -900,7 +909,8 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12%\n" +
 	"\x0echecked_shards\x18\n" +
 	" \x03(\tR\rcheckedShards\x12)\n" +
-	"\x04gaps\x18\v \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"\xf4\x01\n" +
+	"\x04gaps\x18\v \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\x12-\n" +
+	"\x12unpublished_shards\x18\f \x03(\tR\x11unpublishedShards\"\xf4\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\tR\vcoordinator\x12%\n" +

@@ -80,11 +80,14 @@ func (AbortResult) EnumDescriptor() ([]byte, []int) {
 // Target makes the called node answer from its own state, in place of asking the cluster. A node
 // refuses a Target that does not name it.
 type Target struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Node      string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// If set, the called node asks these nodes and merges their answers. Only ListTransactions, GetTransaction and
+	// GetLocks read it.
+	DelegatedNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=delegated_node_ids,json=delegatedNodeIds,proto3" json:"delegated_node_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Target) Reset() {
@@ -129,6 +132,13 @@ func (x *Target) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Target) GetDelegatedNodeIds() []uint32 {
+	if x != nil {
+		return x.DelegatedNodeIds
+	}
+	return nil
 }
 
 // Coverage says what a gathered answer lacks.
@@ -1575,8 +1585,10 @@ type GetOverviewResponse struct {
 	Node              string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	HasControls       bool   `protobuf:"varint,3,opt,name=has_controls,json=hasControls,proto3" json:"has_controls,omitempty"`
 	HasFaultInjection bool   `protobuf:"varint,4,opt,name=has_fault_injection,json=hasFaultInjection,proto3" json:"has_fault_injection,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The caller is a viewer, and so cannot abort a transaction.
+	IsReadOnly    bool `protobuf:"varint,15,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOverviewResponse) Reset() {
@@ -1637,6 +1649,13 @@ func (x *GetOverviewResponse) GetHasFaultInjection() bool {
 	return false
 }
 
+func (x *GetOverviewResponse) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
 // Overview is the cluster's status, reduced to one element for each site.
 type Overview struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1652,10 +1671,15 @@ type Overview struct {
 	Problems     []*Problem   `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
 	ProblemCount uint32       `protobuf:"varint,8,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
 	HotRecords   []*HotRecord `protobuf:"bytes,9,rep,name=hot_records,json=hotRecords,proto3" json:"hot_records,omitempty"`
+	// Empty if no node has a version of its application.
+	ApplicationVersions []*VersionUsage `protobuf:"bytes,20,rep,name=application_versions,json=applicationVersions,proto3" json:"application_versions,omitempty"`
 	// One element for each gather of the last 120 refresh intervals, oldest first.
-	Samples       []*Sample `protobuf:"bytes,10,rep,name=samples,proto3" json:"samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Samples []*Sample `protobuf:"bytes,10,rep,name=samples,proto3" json:"samples,omitempty"`
+	// The 200 busiest shards, and the 50 newest operations of the planners.
+	ShardLoads          []*ReplicaLoad        `protobuf:"bytes,30,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
+	BalancingOperations []*BalancingOperation `protobuf:"bytes,31,rep,name=balancing_operations,json=balancingOperations,proto3" json:"balancing_operations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1751,9 +1775,30 @@ func (x *Overview) GetHotRecords() []*HotRecord {
 	return nil
 }
 
+func (x *Overview) GetApplicationVersions() []*VersionUsage {
+	if x != nil {
+		return x.ApplicationVersions
+	}
+	return nil
+}
+
 func (x *Overview) GetSamples() []*Sample {
 	if x != nil {
 		return x.Samples
+	}
+	return nil
+}
+
+func (x *Overview) GetShardLoads() []*ReplicaLoad {
+	if x != nil {
+		return x.ShardLoads
+	}
+	return nil
+}
+
+func (x *Overview) GetBalancingOperations() []*BalancingOperation {
+	if x != nil {
+		return x.BalancingOperations
 	}
 	return nil
 }
@@ -1875,6 +1920,68 @@ func (x *SiteOverview) GetInDoubtCount() uint32 {
 	return 0
 }
 
+// VersionUsage has the nodes that run one version of the application.
+type VersionUsage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	NodeCount uint32                 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// The first 20.
+	Nodes         []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionUsage) Reset() {
+	*x = VersionUsage{}
+	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionUsage) ProtoMessage() {}
+
+func (x *VersionUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionUsage.ProtoReflect.Descriptor instead.
+func (*VersionUsage) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_inspect_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VersionUsage) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *VersionUsage) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *VersionUsage) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node or a group.
@@ -1886,7 +1993,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2005,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[23]
+	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2018,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_inspect_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_admin_v1_inspect_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Problem) GetSubject() string {
@@ -1951,7 +2058,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2070,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[24]
+	mi := &file_fencetx_admin_v1_inspect_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2083,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_inspect_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_admin_v1_inspect_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sample) GetUnixSeconds() float64 {
@@ -2060,11 +2167,12 @@ var File_fencetx_admin_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1efencetx/admin/v1/inspect.proto\x12\x10fencetx.admin.v1\x1a\x1egoogle/protobuf/duration.proto\";\n" +
+	"\x1efencetx/admin/v1/inspect.proto\x12\x10fencetx.admin.v1\x1a fencetx/admin/v1/balancing.proto\x1a\x1egoogle/protobuf/duration.proto\"i\n" +
 	"\x06Target\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\x87\x01\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12,\n" +
+	"\x12delegated_node_ids\x18\x03 \x03(\rR\x10delegatedNodeIds\"\x87\x01\n" +
 	"\bCoverage\x12+\n" +
 	"\x11unreachable_count\x18\x01 \x01(\rR\x10unreachableCount\x12+\n" +
 	"\x11unreachable_nodes\x18\x02 \x03(\tR\x10unreachableNodes\x12!\n" +
@@ -2182,12 +2290,14 @@ const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"\vaccess_rate\x18\x02 \x01(\x01R\n" +
 	"accessRate\x12'\n" +
 	"\x0fcontention_rate\x18\x03 \x01(\x01R\x0econtentionRate\"\x14\n" +
-	"\x12GetOverviewRequest\"\xb4\x01\n" +
+	"\x12GetOverviewRequest\"\xd6\x01\n" +
 	"\x13GetOverviewResponse\x126\n" +
 	"\boverview\x18\x01 \x01(\v2\x1a.fencetx.admin.v1.OverviewR\boverview\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12!\n" +
 	"\fhas_controls\x18\x03 \x01(\bR\vhasControls\x12.\n" +
-	"\x13has_fault_injection\x18\x04 \x01(\bR\x11hasFaultInjection\"\xe9\x03\n" +
+	"\x13has_fault_injection\x18\x04 \x01(\bR\x11hasFaultInjection\x12 \n" +
+	"\fis_read_only\x18\x0f \x01(\bR\n" +
+	"isReadOnly\"\xd5\x05\n" +
 	"\bOverview\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
@@ -2200,9 +2310,13 @@ const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"\bproblems\x18\a \x03(\v2\x19.fencetx.admin.v1.ProblemR\bproblems\x12#\n" +
 	"\rproblem_count\x18\b \x01(\rR\fproblemCount\x12<\n" +
 	"\vhot_records\x18\t \x03(\v2\x1b.fencetx.admin.v1.HotRecordR\n" +
-	"hotRecords\x122\n" +
+	"hotRecords\x12Q\n" +
+	"\x14application_versions\x18\x14 \x03(\v2\x1e.fencetx.admin.v1.VersionUsageR\x13applicationVersions\x122\n" +
 	"\asamples\x18\n" +
-	" \x03(\v2\x18.fencetx.admin.v1.SampleR\asamples\"\x8e\x03\n" +
+	" \x03(\v2\x18.fencetx.admin.v1.SampleR\asamples\x12>\n" +
+	"\vshard_loads\x18\x1e \x03(\v2\x1d.fencetx.admin.v1.ReplicaLoadR\n" +
+	"shardLoads\x12W\n" +
+	"\x14balancing_operations\x18\x1f \x03(\v2$.fencetx.admin.v1.BalancingOperationR\x13balancingOperations\"\x8e\x03\n" +
 	"\fSiteOverview\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2217,7 +2331,12 @@ const file_fencetx_admin_v1_inspect_proto_rawDesc = "" +
 	"commitRate\x12*\n" +
 	"\x11lock_holder_count\x18\t \x01(\rR\x0flockHolderCount\x12$\n" +
 	"\x0ein_doubt_count\x18\n" +
-	" \x01(\rR\finDoubtCount\"E\n" +
+	" \x01(\rR\finDoubtCount\"]\n" +
+	"\fVersionUsage\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"E\n" +
 	"\aProblem\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xd5\x04\n" +
@@ -2262,7 +2381,7 @@ func file_fencetx_admin_v1_inspect_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_admin_v1_inspect_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_admin_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fencetx_admin_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fencetx_admin_v1_inspect_proto_goTypes = []any{
 	(AbortResult)(0),                 // 0: fencetx.admin.v1.AbortResult
 	(*Target)(nil),                   // 1: fencetx.admin.v1.Target
@@ -2288,22 +2407,25 @@ var file_fencetx_admin_v1_inspect_proto_goTypes = []any{
 	(*GetOverviewResponse)(nil),      // 21: fencetx.admin.v1.GetOverviewResponse
 	(*Overview)(nil),                 // 22: fencetx.admin.v1.Overview
 	(*SiteOverview)(nil),             // 23: fencetx.admin.v1.SiteOverview
-	(*Problem)(nil),                  // 24: fencetx.admin.v1.Problem
-	(*Sample)(nil),                   // 25: fencetx.admin.v1.Sample
-	(*durationpb.Duration)(nil),      // 26: google.protobuf.Duration
+	(*VersionUsage)(nil),             // 24: fencetx.admin.v1.VersionUsage
+	(*Problem)(nil),                  // 25: fencetx.admin.v1.Problem
+	(*Sample)(nil),                   // 26: fencetx.admin.v1.Sample
+	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
+	(*ReplicaLoad)(nil),              // 28: fencetx.admin.v1.ReplicaLoad
+	(*BalancingOperation)(nil),       // 29: fencetx.admin.v1.BalancingOperation
 }
 var file_fencetx_admin_v1_inspect_proto_depIdxs = []int32{
-	26, // 0: fencetx.admin.v1.Transaction.age:type_name -> google.protobuf.Duration
-	26, // 1: fencetx.admin.v1.Transaction.quiesce_in:type_name -> google.protobuf.Duration
-	26, // 2: fencetx.admin.v1.Transaction.renew_in:type_name -> google.protobuf.Duration
-	26, // 3: fencetx.admin.v1.Transaction.timeout_in:type_name -> google.protobuf.Duration
-	26, // 4: fencetx.admin.v1.Activity.quiesce_in:type_name -> google.protobuf.Duration
-	26, // 5: fencetx.admin.v1.Holder.age:type_name -> google.protobuf.Duration
-	26, // 6: fencetx.admin.v1.Holder.release_in:type_name -> google.protobuf.Duration
+	27, // 0: fencetx.admin.v1.Transaction.age:type_name -> google.protobuf.Duration
+	27, // 1: fencetx.admin.v1.Transaction.quiesce_in:type_name -> google.protobuf.Duration
+	27, // 2: fencetx.admin.v1.Transaction.renew_in:type_name -> google.protobuf.Duration
+	27, // 3: fencetx.admin.v1.Transaction.timeout_in:type_name -> google.protobuf.Duration
+	27, // 4: fencetx.admin.v1.Activity.quiesce_in:type_name -> google.protobuf.Duration
+	27, // 5: fencetx.admin.v1.Holder.age:type_name -> google.protobuf.Duration
+	27, // 6: fencetx.admin.v1.Holder.release_in:type_name -> google.protobuf.Duration
 	5,  // 7: fencetx.admin.v1.Lock.holder:type_name -> fencetx.admin.v1.Holder
 	6,  // 8: fencetx.admin.v1.Lock.key:type_name -> fencetx.admin.v1.RecordKey
-	26, // 9: fencetx.admin.v1.Lock.wait_time:type_name -> google.protobuf.Duration
-	26, // 10: fencetx.admin.v1.Lock.timeout_in:type_name -> google.protobuf.Duration
+	27, // 9: fencetx.admin.v1.Lock.wait_time:type_name -> google.protobuf.Duration
+	27, // 10: fencetx.admin.v1.Lock.timeout_in:type_name -> google.protobuf.Duration
 	6,  // 11: fencetx.admin.v1.LockedRecord.key:type_name -> fencetx.admin.v1.RecordKey
 	7,  // 12: fencetx.admin.v1.LockedRecord.locks:type_name -> fencetx.admin.v1.Lock
 	1,  // 13: fencetx.admin.v1.ListTransactionsRequest.target:type_name -> fencetx.admin.v1.Target
@@ -2326,14 +2448,17 @@ var file_fencetx_admin_v1_inspect_proto_depIdxs = []int32{
 	6,  // 30: fencetx.admin.v1.HotRecord.key:type_name -> fencetx.admin.v1.RecordKey
 	22, // 31: fencetx.admin.v1.GetOverviewResponse.overview:type_name -> fencetx.admin.v1.Overview
 	23, // 32: fencetx.admin.v1.Overview.sites:type_name -> fencetx.admin.v1.SiteOverview
-	24, // 33: fencetx.admin.v1.Overview.problems:type_name -> fencetx.admin.v1.Problem
+	25, // 33: fencetx.admin.v1.Overview.problems:type_name -> fencetx.admin.v1.Problem
 	19, // 34: fencetx.admin.v1.Overview.hot_records:type_name -> fencetx.admin.v1.HotRecord
-	25, // 35: fencetx.admin.v1.Overview.samples:type_name -> fencetx.admin.v1.Sample
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 35: fencetx.admin.v1.Overview.application_versions:type_name -> fencetx.admin.v1.VersionUsage
+	26, // 36: fencetx.admin.v1.Overview.samples:type_name -> fencetx.admin.v1.Sample
+	28, // 37: fencetx.admin.v1.Overview.shard_loads:type_name -> fencetx.admin.v1.ReplicaLoad
+	29, // 38: fencetx.admin.v1.Overview.balancing_operations:type_name -> fencetx.admin.v1.BalancingOperation
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_inspect_proto_init() }
@@ -2341,14 +2466,15 @@ func file_fencetx_admin_v1_inspect_proto_init() {
 	if File_fencetx_admin_v1_inspect_proto != nil {
 		return
 	}
-	file_fencetx_admin_v1_inspect_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fencetx_admin_v1_balancing_proto_init()
+	file_fencetx_admin_v1_inspect_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_inspect_proto_rawDesc), len(file_fencetx_admin_v1_inspect_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

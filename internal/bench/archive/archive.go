@@ -7,6 +7,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -17,6 +18,9 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 )
+
+// ErrMismatch distinguishes a wrong booking from a failed read in the error of Verify.
+var ErrMismatch = errors.New("a stored booking differs")
 
 const (
 	// MaxBookingCount bounds an archive.
@@ -65,7 +69,7 @@ func (s *Spec) Verify(ctx context.Context, client *freight.Client, bookingCount 
 			actual, err := client.ReadBookings(ctx, ids)
 			for position, stored := range actual {
 				if stored.Status != freight.StatusCommitted || !reflect.DeepEqual(stored.Booking, expected[position]) {
-					return fmt.Errorf("stored booking %q is %+v, expected the committed booking %+v", ids[position], stored, expected[position])
+					return fmt.Errorf("%w: %q is %+v, expected the committed booking %+v", ErrMismatch, ids[position], stored, expected[position])
 				}
 			}
 			return err

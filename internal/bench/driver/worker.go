@@ -57,7 +57,7 @@ func (w *worker) prepareEvent(event workload.Event) (sample measure.Sample, book
 	}
 	if event.Operation != workload.OperationQuote && event.Operation != workload.OperationCancel {
 		booking = w.builder.BuildBooking(event.Index)
-		booking.SkipLocked = event.SkipLocked
+		booking.SkipLocked, booking.NoWait = event.SkipLocked, event.NoWait
 		sample.IsLarge = workload.IsLargeBooking(len(booking.Slots), len(w.homes))
 		sample.IsAffected = event.IsTargeted || w.IsAffected != nil && w.IsAffected(event.Home, booking)
 		sample.IsEntering = slices.Contains(w.AffectedSites, event.Home)
@@ -93,7 +93,7 @@ func (w *worker) executeEvent(ctx context.Context, event workload.Event) {
 	case workload.OperationBook, workload.OperationRepeat:
 		result, err = w.sendBook(ctx, from, event.Index, booking)
 	case workload.OperationQuote:
-		err = w.sendQuote(ctx, from, w.builder.BuildQuery(event.Index))
+		err = w.sendQuote(ctx, from, w.builder.BuildEventQuery(event))
 	case workload.OperationCancel:
 		result, err = w.sendCancel(ctx, from, w.Source.GetBookingID(event.Index))
 	case workload.OperationLongBook:

@@ -1,8 +1,3 @@
-// Package faults injects a seeded random sequence of faults into a testbed.
-//
-// Invariant: every fault is undone before the next one of its sequence starts, and each commit stays on
-// a disk that its group waits for, so that none may be lost. Process faults and
-// faults of the operator service are two sequences, so they overlap.
 package faults
 
 import (
@@ -16,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx/internal/bench/driver"
+	"github.com/galloway-freight/fencetx/internal/bench/history"
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 )
 
@@ -33,7 +29,7 @@ type kind struct {
 
 var kinds = slices.Concat([]kind{
 	{"kill", true, (*sequence).killNodes},
-	{"pause", true, (*sequence).pauseNode},
+	{history.FaultPause, true, (*sequence).pauseNode},
 	{"drain", true, (*sequence).drainNode},
 	{"restart-all", true, (*sequence).restartAllNodes},
 	{"wipe", true, (*sequence).wipeNode},
@@ -43,6 +39,7 @@ var kinds = slices.Concat([]kind{
 	{"corrupt-log", true, (*sequence).corruptLog},
 	{"corrupt-checkpoint", true, (*sequence).corruptCheckpoint},
 	{"move", true, (*sequence).moveReplica},
+	{"split", true, (*sequence).splitShard},
 	{KindReplace, true, (*sequence).replaceNode},
 	{"partition", false, (*sequence).partitionNodes},
 	{"one-way-partition", false, (*sequence).partitionOneWay},

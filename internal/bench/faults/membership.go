@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -55,13 +54,7 @@ func (s *sequence) moveReplica(ctx context.Context) error {
 	defer cancel()
 	result := make(chan error, 1)
 	go func() { result <- bed.MoveReplica(ctx, controller, move, bed.Deadline) }()
-	waitForDuration(ctx, s.drawDuration(0, maxMoveFaultDelay))
-	if isWiped {
-		err = s.changeDisk(ctx, failedNode, os.RemoveAll)
-	} else {
-		err = s.killAndRestart(ctx, []int{failedNode})
-	}
-	if err = errors.Join(err, <-result); err != nil {
+	if err = errors.Join(s.failNode(ctx, failedNode, isWiped, maxMoveFaultDelay), <-result); err != nil {
 		return err
 	}
 	return bed.MoveReplica(ctx, controller, testbed.Move{Group: move.Group, Source: move.Target, Target: move.Source}, bed.Deadline)

@@ -65,6 +65,9 @@ const (
 	OperationView = "view"
 )
 
+// FaultPause is the first word of the Entry.Fault of a paused process.
+const FaultPause = "pause"
+
 // The values of Response.Status and StoredBooking.Status.
 const (
 	StatusAbsent    = "absent"

@@ -90,7 +90,8 @@ func (l *Ledger) AdoptState(ctx context.Context, clients []*freight.Client, stor
 		result := freight.Result{Status: stored.Status, Berths: stored.Berths}
 		l.RecordBook(index, stored.Booking, result, nil)
 		if log != nil {
-			entry := history.Entry{Operation: history.OperationInitial, Booking: request.DescribeBooking(stored.Booking), Response: request.DescribeResult(result)}
+			entry := history.Entry{Operation: history.OperationInitial, Booking: request.DescribeBooking(stored.Booking),
+				Response: request.DescribeResult(result)}
 			log.WriteEntry(entry, start, start)
 		}
 	}

@@ -90,6 +90,10 @@ func (l *Ledger) reportDiscrepancy(format string, arguments ...any) {
 	}
 }
 
+// GetAnswerVerdict returns the contradictions among the answers, for a caller that cannot call Verify.
+// It requires that all traffic has stopped.
+func (l *Ledger) GetAnswerVerdict() Verdict { return l.verdict }
+
 func (l *Ledger) observeTimestamp(timestamp fencetx.Timestamp) {
 	for latest := l.latestTimestamp.Load(); int64(timestamp) > latest; latest = l.latestTimestamp.Load() {
 		l.latestTimestamp.CompareAndSwap(latest, int64(timestamp))

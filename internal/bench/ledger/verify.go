@@ -31,7 +31,8 @@ func (l *Ledger) Verify(ctx context.Context, clients []*freight.Client, log *his
 				counterCount.Add(1)
 				if expected := expectedQuantities[id]; quantity != expected || quantity < 0 {
 					record := l.source.GetRecord(id)
-					l.reportDiscrepancy("%v %q at site %q has the quantity %d; the acknowledged bookings leave %d", record.Kind, record.Name, record.Site, quantity, expected)
+					l.reportDiscrepancy("%v %q at site %q has the quantity %d; the acknowledged bookings leave %d",
+						record.Kind, record.Name, record.Site, quantity, expected)
 				}
 			})
 		})

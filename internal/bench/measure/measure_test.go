@@ -64,6 +64,24 @@ func TestRecoveryIgnoresBurstOfDelayedCommits(t *testing.T) {
 	}
 }
 
+func TestRecoveryFollowsALateCollapse(t *testing.T) {
+	recorder := NewRecorder(0)
+	for at := time.Duration(0); at < 20*time.Second; at += 10 * time.Millisecond {
+		sample := Sample{Operation: Book, Scheduled: at, Finished: at + 50*time.Millisecond}
+		if at >= 5*time.Second && at < 10*time.Second {
+			sample.Failure = "unavailable"
+		}
+		recorder.Record(sample)
+	}
+	timeline := recorder.GetTimelines().Bookings
+	if delay, isRecovered := timeline.FindRecovery(0, 20*time.Second, 0.9); !isRecovered || delay != 10250*time.Millisecond {
+		t.Errorf("FindRecovery = %v, %v, expected 10.25s, true", delay, isRecovered)
+	}
+	if delay, isRecovered := timeline.FindRecovery(0, 10*time.Second, 0.9); isRecovered {
+		t.Errorf("FindRecovery up to the end of the collapse = %v, true, expected false", delay)
+	}
+}
+
 func TestRecoveryNeedsATimelyArrival(t *testing.T) {
 	recorder := NewRecorder(0)
 	recorder.Record(Sample{Operation: Probe, Failure: "conflict"})

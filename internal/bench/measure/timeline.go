@@ -35,6 +35,8 @@ func (c *Counts) addCounts(other Counts) {
 	c.Timely += other.Timely
 }
 
+func (c Counts) isTimely(ratio float64) bool { return float64(c.Timely) >= ratio*float64(c.Arrivals) }
+
 // Timeline has the Counts of consecutive periods of length Resolution.
 type Timeline []Counts
 
@@ -143,17 +145,17 @@ func (t Timeline) IgnoreLatency() Timeline {
 }
 
 // FindRecovery finds the first time from which at least ratio of the arrivals are timely, in every
-// window of the next 2 s or up to end. It returns the delay from start until the answers to that time's
+// window of the next 2 s, and in sum up to end. It returns the delay from start until the answers to that time's
 // arrivals are due, which is 0 if no window misses the ratio, or false if there is no such time. Counting
 // arrivals, and not commits, keeps a burst of delayed commits from passing for a recovery.
 func (t Timeline) FindRecovery(start, end time.Duration, ratio float64) (time.Duration, bool) {
 	first := start.Truncate(Resolution)
 	candidate := first
 	for at := first; at+recoveryWindow <= end && at < candidate+recoveryPersistence; at += Resolution {
-		counts := t.SumCounts(at, at+recoveryWindow)
 		// After a miss, a period without timely arrivals is no evidence of a recovery.
 		lacksEvidence := at == candidate && at > first && t.SumCounts(at, at+Resolution).Timely == 0
-		if lacksEvidence || float64(counts.Timely) < ratio*float64(counts.Arrivals) {
+		hasRelapse := at == candidate && !t.SumCounts(at, end).isTimely(ratio)
+		if lacksEvidence || hasRelapse || !t.SumCounts(at, at+recoveryWindow).isTimely(ratio) {
 			candidate = at + Resolution
 		}
 	}

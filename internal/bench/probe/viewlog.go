@@ -71,7 +71,9 @@ func (l viewLog) readPage(_ context.Context, _ *fencetx.Tx, request pageRequest)
 
 // CollectViews moves the views of the node at url to the history. It returns the number of those that
 // a failed write has damaged.
-func (r *Runner) CollectViews(ctx context.Context, url string, dial func(context.Context, fencetx.ClientConfig) (*fencetx.Client, error)) (damagedCount int, err error) {
+func (r *Runner) CollectViews(
+	ctx context.Context, url string, dial func(context.Context, fencetx.ClientConfig) (*fencetx.Client, error),
+) (damagedCount int, err error) {
 	client, err := dial(ctx, fencetx.ClientConfig{URLs: []string{url}, DisableDiscovery: true})
 	if err != nil {
 		return 0, err

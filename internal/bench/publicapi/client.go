@@ -87,7 +87,7 @@ var statuses = map[freightv1.BookingStatus]freight.Status{
 // Book is freight.Client.Book. AttemptCount omits the node's own retries.
 func (c *Client) Book(ctx context.Context, booking freight.Booking) (freight.Result, error) {
 	message := &freightv1.Booking{
-		Id: booking.ID, SkipLocked: booking.SkipLocked,
+		Id: booking.ID, SkipLocked: booking.SkipLocked, NoWait: booking.NoWait,
 		Slots: container.ConvertSlice(booking.Slots, func(slot freight.SlotRequest) *freightv1.SlotRequest {
 			return &freightv1.SlotRequest{Site: slot.Site, Voyage: slot.Voyage, Count: slot.Count}
 		}),

@@ -153,7 +153,7 @@ func (r *Replay) parseBooking(text json.RawMessage, event *workload.Event) error
 	if err := booking.Validate(); err != nil {
 		return fmt.Errorf("booking: %w", err)
 	}
-	event.Index, event.SkipLocked = r.AddBooking(booking), booking.SkipLocked
+	event.Index, event.SkipLocked, event.NoWait = r.AddBooking(booking), booking.SkipLocked, booking.NoWait
 	return nil
 }
 

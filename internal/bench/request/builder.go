@@ -58,6 +58,18 @@ func (b *Builder) BuildQuery(index int) freight.Query {
 	return b.query
 }
 
+// BuildEventQuery is BuildQuery with the options of event.
+func (b *Builder) BuildEventQuery(event workload.Event) freight.Query {
+	query := b.BuildQuery(event.Index)
+	if event.IsStale {
+		query.MaxStaleness = workload.QuoteStaleness
+	}
+	if event.HasOnlyVoyages {
+		query.Berths, query.Accounts = nil, nil
+	}
+	return query
+}
+
 func (b *Builder) appendWindows(result []freight.BerthWindow, windows []workload.Window) []freight.BerthWindow {
 	for _, window := range windows {
 		berth := b.source.GetRecord(window.Berth)

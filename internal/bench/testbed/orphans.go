@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// pollInterval is the resolution of the cleanup times.
+	// pollInterval is the resolution of the cleanup times, unless a query of all nodes takes longer.
 	pollInterval = 40 * time.Millisecond
 	// confirmationPeriod is how long the orphans must stay absent. It covers calls that are still on
 	// the network, and a new shard leader that does not report its locks yet.

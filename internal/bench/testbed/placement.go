@@ -36,3 +36,8 @@ func (t *Testbed) MoveReplica(ctx context.Context, index int, move Move, handove
 	}
 	return nil
 }
+
+// SplitShard splits shard once more, through the node with the given index. The node leader leads the new shard.
+func (t *Testbed) SplitShard(ctx context.Context, index int, shard, leader string) error {
+	return t.Nodes[index].admin.SplitShard(ctx, shard, leader)
+}

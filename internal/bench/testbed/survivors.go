@@ -3,6 +3,7 @@ package testbed
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,41 @@ func (t *Testbed) CheckSurvivorsLevel(ctx context.Context, groups []*adminv1.Gro
 		}
 	}
 	return nil
+}
+
+// FindOtherVoter returns a node that shares a group with the node at index, which must host one.
+func (t *Testbed) FindOtherVoter(index int) int {
+	for _, group := range slices.Sorted(maps.Keys(t.Replicas)) {
+		if position := slices.Index(t.Replicas[group], index); position >= 0 {
+			return t.Replicas[group][(position+1)%len(t.Replicas[group])]
+		}
+	}
+	return -1
+}
+
+// WaitUntilGroupsServe reports whether, before ctx ends, the restarted nodes have recovered all their replicas and every
+// group has a leader that serves. A leader that has lost its quorum still claims to serve for a moment.
+func (t *Testbed) WaitUntilGroupsServe(ctx context.Context, restarted []int) bool {
+	const pollInterval = 50 * time.Millisecond
+	for ctx.Err() == nil {
+		replicas, servingGroups, pendingNodes := t.getReplicas(ctx), map[string]bool{}, map[string]bool{}
+		for _, index := range restarted {
+			pendingNodes[t.Nodes[index].Name] = true
+		}
+		isRecovered := true
+		for key, replica := range replicas {
+			delete(pendingNodes, key[0])
+			isRecovered = isRecovered && (replica.IsRecovered || replica.Role == "removed" || replica.Role == "learner")
+			if replica.Role == "leader" && !replica.IsRefusing {
+				servingGroups[replica.Group] = true
+			}
+		}
+		if isRecovered && len(pendingNodes) == 0 && len(servingGroups) == len(t.Replicas) {
+			return true
+		}
+		time.Sleep(pollInterval)
+	}
+	return false
 }
 
 // getReplicas returns the replicas of the nodes that answer, by the names of node and group.

@@ -231,8 +231,14 @@ func (t *Testbed) LocateGlobalRecord(name string) int {
 	return t.keyLayout.GetGroup(t.keyLayout.LocateKey("", name)).Site
 }
 
-// statusTimeout bounds one status request. A node that exceeds it counts as not having answered.
-const statusTimeout = 2 * time.Second
+const (
+	// statusTimeout bounds one status request. A node that exceeds it counts as not having answered.
+	statusTimeout = 2 * time.Second
+	// queryInterval separates the requests of one query of all nodes, so that a query of thousands does not delay the generator.
+	queryInterval = 200 * time.Microsecond
+	// queryBatchSize is the number of those requests that start together.
+	queryBatchSize = 200
+)
 
 // getStatuses returns each node's status, or nil, and whether every node that was not killed answered.
 func (t *Testbed) getStatuses(ctx context.Context) (statuses []*adminv1.NodeStatus, isComplete bool) {
@@ -241,13 +247,18 @@ func (t *Testbed) getStatuses(ctx context.Context) (statuses []*adminv1.NodeStat
 
 func queryNodes[Response any](ctx context.Context, t *Testbed,
 	query func(*admin.Client, context.Context) (*Response, error)) (responses []*Response, isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	responses, failures := make([]*Response, len(t.Nodes)), make([]error, len(t.Nodes))
 	var requests sync.WaitGroup
 	for index, node := range t.Nodes {
+		if index > 0 && index%queryBatchSize == 0 {
+			time.Sleep(queryBatchSize * queryInterval)
+		}
 		if !t.isNodeKilled(index) && !t.pauses.isNodeSilent(index) {
-			requests.Go(func() { responses[index], failures[index] = query(node.admin, ctx) })
+			requests.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+				defer cancel()
+				responses[index], failures[index] = query(node.admin, ctx)
+			})
 		}
 	}
 	requests.Wait()

@@ -17,7 +17,9 @@ const (
 func (s *Standard) GetEvents() iter.Seq[Event] {
 	return func(yield func(Event) bool) {
 		state := schedule{workload: s, random: newRandom(s.spec.Seed, streamSchedule, 0), eventsPerBooking: 1}
-		if s.spec.IsMix {
+		if s.spec.Shape == ShapeStaleQuotes {
+			state.eventsPerBooking += s.getQuotesPerBooking()
+		} else if s.spec.IsMix {
 			state.eventsPerBooking += s.getQuotesPerBooking() + cancelsPerBooking + s.getRepeatsPerBooking()
 			state.isCanceled = make([]bool, s.scheduledCount)
 		}
@@ -86,7 +88,8 @@ func (s *schedule) drawEvent(recentCount int) (Event, bool) {
 			// The bookings of the last 200 ms are committing.
 			index = max(s.bookingCount-1-s.random.drawIndex(recentCount/5+1), 0)
 		}
-		return Event{Operation: OperationQuote, Index: index, Home: s.workload.drawSite(&s.random)}, true
+		return Event{Operation: OperationQuote, Index: index, Home: s.workload.drawSite(&s.random),
+			IsStale: s.workload.spec.Shape == ShapeStaleQuotes}, true
 	case recentCount == 0:
 		return Event{}, false
 	case draw < 1+s.workload.getQuotesPerBooking()+cancelsPerBooking:

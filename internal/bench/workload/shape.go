@@ -26,12 +26,18 @@ const (
 	ShapeUniformKeys
 	// ShapeUneven has sites of unequal weight, moving keys, bursts, more repeats and exhausted records, at its busiest sites.
 	ShapeUneven
+	// ShapeStaleQuotes has ten quotes that accept QuoteStaleness for each booking, and no cancel or repeat.
+	ShapeStaleQuotes
 )
+
+// QuoteStaleness is the maximum staleness of a quote with Event.IsStale.
+const QuoteStaleness = 500 * time.Millisecond
 
 // Shapes has each Shape but ShapeStandard under the name of its scenario.
 var Shapes = map[string]Shape{
 	"hot-site": ShapeHotSite, "moving-keys": ShapeMovingKeys, "hot-account": ShapeHotAccount,
 	"sell-out": ShapeSellOut, "many-quotes": ShapeManyQuotes, "uniform-keys": ShapeUniformKeys, "uneven": ShapeUneven,
+	"stale-quotes": ShapeStaleQuotes,
 }
 
 const (
@@ -55,7 +61,7 @@ func (s Shape) getZipfExponent() float64 {
 }
 
 func (s *Standard) getQuotesPerBooking() float64 {
-	if s.spec.Shape == ShapeManyQuotes {
+	if s.spec.Shape == ShapeManyQuotes || s.spec.Shape == ShapeStaleQuotes {
 		return manyQuotesPerBooking
 	}
 	return quotesPerBooking

@@ -100,10 +100,12 @@ type Event struct {
 	Index     int
 	Operation Operation
 	Outcome   HoldOutcome
-	// SkipLocked is the booking option. It is not part of the content that a repeat must match.
-	SkipLocked bool
+	// SkipLocked and NoWait are the booking's options. They are not part of the content that a repeat must match.
+	SkipLocked, NoWait bool
 	// IsReadBack follows a booking's commit at once with the quote of the same index, through another site.
 	IsReadBack bool
+	// IsStale makes a quote accept QuoteStaleness. With HasOnlyVoyages it omits its other records.
+	IsStale, HasOnlyVoyages bool
 	// IsExhausted marks a booking, repeat or cancel with a record that ShapeUneven has exhausted by then.
 	IsExhausted bool
 	// IsTargeted marks a booking of Phase.TargetedRatio, and its repeats and cancel.

@@ -31,11 +31,20 @@ type ProgressFunc func(phase Phase, recordCount, totalCount int64)
 
 // Cluster is the source of a backup or the target of a restore.
 type Cluster struct {
-	Layout *topology.Topology
-	Run    scan.Runner
+	// GetLayout returns the newest topology that the client knows.
+	GetLayout func() *topology.Topology
+	Run       scan.Runner
 	// GetInstance returns the instance that has answered Run, or nil.
 	GetInstance func() *rpc.Instance
 	OnProgress  ProgressFunc
+}
+
+// pinRecords calls open, which is scan.OpenCluster or scan.OpenIncompleteCluster, with a layout that the shards confirm.
+func (c Cluster) pinRecords(ctx context.Context, open func(context.Context, scan.Runner, *topology.Topology) (*scan.Snapshot, error)) (*scan.Snapshot, error) {
+	snapshot, _, err := scan.OpenWithNewestMap(ctx, c.GetLayout, func(layout *topology.Topology) (*scan.Snapshot, error) {
+		return open(ctx, c.Run, layout)
+	})
+	return snapshot, err
 }
 
 // visitRecords calls visit for the records of snapshot that belong in a backup, with the site of their shard.
@@ -45,7 +54,8 @@ func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, visi
 		if len(records) == 0 {
 			return nil
 		}
-		return visit(c.Layout.Sites[c.Layout.GetGroup(shard).Site].Name, records)
+		layout := c.GetLayout()
+		return visit(layout.Sites[layout.GetGroup(shard).Site].Name, records)
 	})
 }
 
@@ -56,7 +66,7 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 	if err != nil {
 		return Summary{}, err
 	}
-	snapshot, err := scan.OpenCluster(ctx, c.Run, c.Layout)
+	snapshot, err := c.pinRecords(ctx, scan.OpenCluster)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -45,7 +45,7 @@ func decodeChain[Input io.Reader](chain []Input, visit pageVisitor) (Summary, er
 
 func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Header), visit pageVisitor) (total Summary, _ error) {
 	if len(chain) == 0 {
-		return total, newDamaged("the chain has no backup")
+		return total, NewDamaged("the chain has no backup")
 	}
 	var f fingerprinter
 	var later Header
@@ -59,7 +59,7 @@ func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Hea
 		case later.ID == "":
 			total.Header = d.summary.Header
 		case later.BaseID != d.summary.ID:
-			return Summary{}, newDamaged("backup %s is not based on backup %s, which precedes it in the chain", later.ID, d.summary.ID)
+			return Summary{}, NewDamaged("backup %s is not based on backup %s, which precedes it in the chain", later.ID, d.summary.ID)
 		}
 		visitHeader(d.summary.Header)
 		headers = append(headers, d.summary.Header)
@@ -79,7 +79,7 @@ func decodeChainWithHeaders[Input io.Reader](chain []Input, visitHeader func(Hea
 		later, total.ByteCount = d.summary.Header, total.ByteCount+d.summary.ByteCount
 	}
 	if later.BaseID != "" {
-		return Summary{}, newDamaged("backup %s is incremental, and its base %s is missing; give the directory that has the whole chain", later.ID, later.BaseID)
+		return Summary{}, NewDamaged("backup %s is incremental, and its base %s is missing; give the directory that has the whole chain", later.ID, later.BaseID)
 	}
 	total.Ancestors = findAncestors(headers)
 	return total, nil

@@ -1,5 +1,5 @@
 // Package backup writes a snapshot of a whole cluster to a stream, and restores one into a new cluster.
-// docs/formats.md describes the stream.
+// docs/reference/formats.md describes the stream.
 //
 // Invariant: Restore changes nothing before it has checked the whole stream and the target, and reports
 // success only after it has read back exactly the stream's records. Every node must register
@@ -26,7 +26,7 @@ const (
 	// Magic starts every backup.
 	Magic = "FENCEBAK"
 	// A full backup has fullVersion, so that release 0.1.0 reads it, and refuses only an increment.
-	fullVersion, incrementVersion = 1, 2
+	fullVersion, incrementVersion, encryptedVersion, partVersion = 1, 2, 3, 4
 	// maxFrameBytes is above a page with a last record of the maximum size.
 	maxFrameBytes = 4 << 20
 )
@@ -37,6 +37,7 @@ const (
 	frameRecords
 	frameTrailer
 	frameRemovals
+	framePartPage
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -63,13 +64,23 @@ type Header struct {
 	// Ancestors has the identities of the cluster of RestoredID and of its own ancestors, in hexadecimal. It is empty if
 	// an earlier release ran the restore.
 	Ancestors string `json:"ancestors,omitempty"`
+	// IsEncrypted is set in the header that precedes the ciphertext of an encrypted backup.
+	IsEncrypted bool `json:"encrypted,omitempty"`
+	// Part describes a file of a continuous backup, and is empty in any other.
+	Part string `json:"part,omitempty"`
 }
 
 func (h Header) getVersion() uint32 {
-	if h.BaseID == "" {
+	switch {
+	case h.IsEncrypted:
+		return encryptedVersion
+	case h.Part != "":
+		return partVersion
+	case h.BaseID == "":
 		return fullVersion
+	default:
+		return incrementVersion
 	}
-	return incrementVersion
 }
 
 // Summary describes a backup, or in a progress report the part that is done.
@@ -165,7 +176,8 @@ type decoder struct {
 	checksum uint32
 }
 
-func newDamaged(format string, arguments ...any) error {
+// NewDamaged returns an error that matches ErrDamaged.
+func NewDamaged(format string, arguments ...any) error {
 	err := *ErrDamaged
 	err.Message = fmt.Sprintf(format, arguments...)
 	return &err
@@ -175,7 +187,7 @@ func (d *decoder) readBytes(length int) ([]byte, error) {
 	data := make([]byte, length)
 	count, err := io.ReadFull(d.input, data)
 	if d.summary.ByteCount += int64(count); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, newDamaged("the backup is incomplete: it ends at byte %d, before its trailer", d.summary.ByteCount)
+		return nil, NewDamaged("the backup is incomplete: it ends at byte %d, before its trailer", d.summary.ByteCount)
 	}
 	return data, err
 }
@@ -188,33 +200,33 @@ func (d *decoder) readFrame() (kind byte, payload []byte, err error) {
 	}
 	length := binary.LittleEndian.Uint32(start[1:])
 	if length > maxFrameBytes {
-		return 0, nil, newDamaged("the backup is damaged: the frame at byte %d has length %d, above the limit %d", offset, length, maxFrameBytes)
+		return 0, nil, NewDamaged("the backup is damaged: the frame at byte %d has length %d, above the limit %d", offset, length, maxFrameBytes)
 	}
 	if payload, err = d.readBytes(int(length) + crc32.Size); err != nil {
 		return 0, nil, err
 	}
 	d.checksum = crc32.Update(crc32.Update(d.checksum, castagnoliTable, start), castagnoliTable, payload[:length])
 	if stored := binary.LittleEndian.Uint32(payload[length:]); stored != d.checksum {
-		return 0, nil, newDamaged("the backup is damaged: the frame at byte %d has checksum %08x, expected %08x", offset, stored, d.checksum)
+		return 0, nil, NewDamaged("the backup is damaged: the frame at byte %d has checksum %08x, expected %08x", offset, stored, d.checksum)
 	}
 	return start[0], payload[:length], nil
 }
 
 func (d *decoder) readHeader() error {
 	if start, err := d.input.Peek(len(Magic)); err == io.EOF || err == nil && string(start) != Magic {
-		return newDamaged("the input is not a backup: it does not start with %q", Magic)
+		return NewDamaged("the input is not a backup: it does not start with %q", Magic)
 	}
 	start, err := d.readBytes(len(Magic) + 4)
 	if err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint32(start[len(Magic):]); version != fullVersion && version != incrementVersion {
-		return newDamaged("the backup has format version %d; this release reads versions up to %d", version, incrementVersion)
+	if version := binary.LittleEndian.Uint32(start[len(Magic):]); version < fullVersion || version > partVersion {
+		return NewDamaged("the backup has format version %d; this release reads versions up to %d", version, partVersion)
 	}
 	d.checksum = crc32.Checksum(start, castagnoliTable)
 	kind, payload, err := d.readFrame()
 	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &d.summary.Header) != nil || d.summary.ID == "") {
-		return newDamaged("the backup is damaged: its header is malformed")
+		return NewDamaged("the backup is damaged: its header is malformed")
 	}
 	return err
 }
@@ -233,6 +245,12 @@ func ReadHeader(input io.Reader) (Header, error) {
 
 // readPages calls visit for each page, and returns the concatenated fingerprints of the removed records.
 func (d *decoder) readPages(visit func(site string, records []protocol.Record) error) (removals []byte, _ error) {
+	if d.summary.Part != "" {
+		return nil, txerror.New(txerror.InvalidArgument, "the input is one file of a continuous backup; give the destination that has all of them")
+	}
+	if d.summary.IsEncrypted {
+		return nil, txerror.New(txerror.InvalidArgument, "backup %s is encrypted; the restore command decrypts it with --identity-file", d.summary.ID)
+	}
 	for {
 		offset := d.summary.ByteCount
 		kind, payload, err := d.readFrame()
@@ -248,7 +266,7 @@ func (d *decoder) readPages(visit func(site string, records []protocol.Record) e
 		}
 		site, records := getRecords(r)
 		if kind != frameRecords || r.Err != nil {
-			return nil, newDamaged("the backup is damaged: the frame of kind %d at byte %d is malformed", kind, offset)
+			return nil, NewDamaged("the backup is damaged: the frame of kind %d at byte %d is malformed", kind, offset)
 		}
 		d.summary.RecordCount += int64(len(records))
 		if err := visit(site, records); err != nil {
@@ -259,13 +277,13 @@ func (d *decoder) readPages(visit func(site string, records []protocol.Record) e
 
 func (d *decoder) checkTrailer(r *wire.Reader) error {
 	if count := r.GetFixed(); r.Err != nil || r.HasMore() || count != uint64(d.summary.RecordCount) {
-		return newDamaged("the backup is damaged: it has %d records, but its trailer counts %d", d.summary.RecordCount, count)
+		return NewDamaged("the backup is damaged: it has %d records, but its trailer counts %d", d.summary.RecordCount, count)
 	}
 	switch _, err := d.input.ReadByte(); err {
 	case io.EOF:
 		return nil
 	case nil:
-		return newDamaged("the backup is damaged: data follows its trailer at byte %d", d.summary.ByteCount)
+		return NewDamaged("the backup is damaged: data follows its trailer at byte %d", d.summary.ByteCount)
 	default:
 		return err
 	}

@@ -76,7 +76,7 @@ func TestErrorNamesTheDamage(t *testing.T) {
 	}{
 		"other file":       {[]byte("kind,site,id,quantity\n"), "not a backup"},
 		"empty file":       {nil, "not a backup"},
-		"newer version":    {slices.Concat([]byte(Magic), []byte{3, 0, 0, 0}), "format version 3"},
+		"newer version":    {slices.Concat([]byte(Magic), []byte{5, 0, 0, 0}), "format version 5"},
 		"no trailer":       {slices.Concat(start, first, second), "incomplete"},
 		"missing frame":    {slices.Concat(start, second, trailer), "checksum"},
 		"reordered frames": {slices.Concat(start, second, first, trailer), "checksum"},

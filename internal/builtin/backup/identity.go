@@ -9,7 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -43,7 +43,7 @@ func decodeIdentities(data []byte) (identities []uint64) {
 func decodeIdentity(data []byte) uint64 { return (&wire.Reader{Data: data}).GetFixed() }
 
 // putIfAbsent returns the value that key has afterwards.
-func putIfAbsent(a hosting.Activity, layout *topology.Topology, key protocol.Key, data []byte) ([]byte, error) {
+func putIfAbsent(a nodeapi.Activity, layout *topology.Topology, key protocol.Key, data []byte) ([]byte, error) {
 	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})
 	if err == nil && stored.Kind == protocol.ValueAbsent {
 		stored = protocol.Value{Kind: protocol.ValueBytes, Bytes: slices.Clone(data)}
@@ -62,6 +62,23 @@ func (c Cluster) EnsureIdentity(ctx context.Context) (uint64, error) {
 	return max(legacyID, nonce), err
 }
 
+// DescribeCluster returns a Header with only the fields that identify c and its ancestors.
+func (c Cluster) DescribeCluster(ctx context.Context) (header Header, _ error) {
+	if _, err := c.EnsureIdentity(ctx); err != nil {
+		return header, err
+	}
+	err := retryScan(func() error {
+		snapshot, err := c.pinRecords(ctx, scan.OpenCluster)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		header, err = c.readIdentity(ctx, snapshot)
+		return err
+	})
+	return header, err
+}
+
 func (c Cluster) ensureLegacyID(ctx context.Context) (uint64, error) {
 	result, _, err := c.Run(ctx, protocol.RequestRun, ProcedureName, append([]byte{requestLegacyID}, encodeIdentities(max(rand.Uint64(), legacyNonce+1))...))
 	return decodeIdentity(result), err
@@ -77,7 +94,7 @@ func (c Cluster) recordAncestors(ctx context.Context, backup Header) error {
 
 // readValue returns the bytes of a record whose name is no prefix of another's.
 func readValue(ctx context.Context, snapshot *scan.Snapshot, shard ident.GroupID, key protocol.Key) (data []byte, _ error) {
-	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []ident.GroupID{shard}, Prefix: protocol.NewPrefix(key.Space, key.Name)}) {
+	for record, err := range snapshot.Iterate(ctx, scan.Range{Shards: []protocol.Owner{{Shard: shard}}, Prefix: protocol.NewPrefix(key.Space, key.Name)}) {
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +109,7 @@ func (c Cluster) readIdentity(ctx context.Context, snapshot *scan.Snapshot) (h H
 		h.Instance, h.InstanceCreatedAt = instance.Nonce, time.UnixMilli(instance.CreatedAtMs).UTC()
 	}
 	if h.Instance <= legacyNonce {
-		data, err := readValue(ctx, snapshot, locateMarker(c.Layout), legacyIDKey)
+		data, err := readValue(ctx, snapshot, locateMarker(c.GetLayout()), legacyIDKey)
 		if err != nil {
 			return h, err
 		}
@@ -102,7 +119,7 @@ func (c Cluster) readIdentity(ctx context.Context, snapshot *scan.Snapshot) (h H
 	if err == nil && marker.State == protocol.RestoreFinished {
 		h.RestoredID = marker.BackupID
 		var data []byte
-		data, err = readValue(ctx, snapshot, locateMarker(c.Layout), ancestorsKey)
+		data, err = readValue(ctx, snapshot, locateMarker(c.GetLayout()), ancestorsKey)
 		h.Ancestors = hex.EncodeToString(data)
 	}
 	return h, err
@@ -123,7 +140,7 @@ func (c Cluster) ContinuesInstance(ctx context.Context, origin Origin) (isContin
 		return true, nil
 	}
 	err := retryScan(func() error {
-		snapshot, err := scan.OpenIncompleteCluster(ctx, c.Run, c.Layout)
+		snapshot, err := c.pinRecords(ctx, scan.OpenIncompleteCluster)
 		if err != nil {
 			return err
 		}
@@ -144,10 +161,16 @@ func (c Cluster) matchOrigin(ctx context.Context, snapshot *scan.Snapshot, origi
 	case origin.Identity > legacyNonce:
 		return slices.Contains(current.getLineage(), origin.Identity), nil
 	}
-	for _, shard := range c.Layout.GetShards("") {
+	for _, shard := range snapshot.ListShards() {
 		if receipt, err := readValue(ctx, snapshot, shard, origin.Receipt); err != nil || len(receipt) > 0 {
 			return err == nil, err
 		}
 	}
 	return false, nil
+}
+
+// IsBackupRequest reports whether request is one that a backup makes. None of them changes a record of an application.
+func IsBackupRequest(request *protocol.Request) bool {
+	return request.Procedure == protocol.ScanProcedure && request.Kind == protocol.RequestRunSnapshot ||
+		request.Procedure == ProcedureName && request.Kind == protocol.RequestRun && len(request.Arguments) > 0 && request.Arguments[0] == requestLegacyID
 }

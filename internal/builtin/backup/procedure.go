@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -33,7 +33,8 @@ const (
 
 // locateMarker returns the shard whose marker orders the transactions of a restore. The others have copies.
 func locateMarker(layout *topology.Topology) ident.GroupID {
-	return layout.LocateKey("", protocol.RestoreKey.Name)
+	// Metadata stays at its shard when the partition of its name moves.
+	return layout.GetInitial().LocateKey("", protocol.RestoreKey.Name)
 }
 
 // checkUnfinished returns an error unless m is that of an unfinished restore of backupID.
@@ -77,7 +78,7 @@ func EncodeBatchRequest(backupID, site string, records []protocol.Record) []byte
 }
 
 // RunProcedure executes one transaction of a restore.
-func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
+func RunProcedure(a nodeapi.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
 	r := &wire.Reader{Data: arguments}
 	switch r.GetByte() {
 	case requestMarker:
@@ -113,9 +114,9 @@ func newMalformedRequest() *txerror.Error {
 	return txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 }
 
-// advanceMarker writes the marker of every shard. Its lock on the topology excludes the addition of a site.
-func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.RestoreMarker) error {
-	if err := topologyrecord.ConfirmSites(a.GetContext(), a.Access, layout); err != nil {
+// advanceMarker writes the marker of every shard. Its lock on the topology excludes the addition of a site or a shard.
+func advanceMarker(a nodeapi.Activity, layout *topology.Topology, next protocol.RestoreMarker) error {
+	if err := topologyrecord.ConfirmShards(a.GetContext(), a.Access, layout); err != nil {
 		return err
 	}
 	operation := protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: protocol.RestoreKey}
@@ -129,16 +130,16 @@ func advanceMarker(a hosting.Activity, layout *topology.Topology, next protocol.
 	}
 	var w wire.Writer
 	protocol.PutOperation(&w, &protocol.Operation{Kind: protocol.OperationPut, Key: protocol.RestoreKey, Value: next.EncodeValue()})
-	_, err = scan.RunCalls(a, container.ConvertSlice(layout.GetShards(""), func(shard ident.GroupID) hosting.Call {
-		return hosting.Call{Shard: shard, IsOperation: true, Arguments: w.Data}
+	_, err = scan.RunCalls(a, container.ConvertSlice(layout.GetShards(""), func(shard ident.GroupID) nodeapi.Call {
+		return nodeapi.Call{Shard: shard, IsOperation: true, Arguments: w.Data}
 	}))
 	return err
 }
 
 // writeBatch places records in this cluster's shards. It locks the marker, so that a delayed batch
 // cannot overwrite what an application writes after the restore.
-func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site string, records []protocol.Record) error {
-	var calls []hosting.Call
+func writeBatch(a nodeapi.Activity, layout *topology.Topology, backupID, site string, records []protocol.Record) error {
+	var calls []nodeapi.Call
 	indexes := map[ident.GroupID]int{}
 	for _, record := range records {
 		shard := layout.LocateKey(getOwner(site, record.Key), record.Key.GetHashedName())
@@ -146,7 +147,7 @@ func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site st
 			return txerror.New(txerror.InvalidArgument, "site %.64q is unknown", site)
 		}
 		if _, exists := indexes[shard]; !exists {
-			indexes[shard], calls = len(calls), append(calls, hosting.Call{Shard: shard, Procedure: ProcedureName, Arguments: []byte{requestShard}})
+			indexes[shard], calls = len(calls), append(calls, nodeapi.Call{Shard: shard, Procedure: ProcedureName, Arguments: []byte{requestShard}})
 		}
 		call := &calls[indexes[shard]]
 		w := wire.Writer{Data: call.Arguments}
@@ -159,7 +160,7 @@ func writeBatch(a hosting.Activity, layout *topology.Topology, backupID, site st
 }
 
 // lockMarker returns an error unless the restore of backupID is unfinished, which it then stays until a ends.
-func lockMarker(a hosting.Activity, layout *topology.Topology, backupID string) error {
+func lockMarker(a nodeapi.Activity, layout *topology.Topology, backupID string) error {
 	stored, err := a.Access(a.GetContext(), locateMarker(layout), protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
 	if err != nil {
 		return err
@@ -168,7 +169,7 @@ func lockMarker(a hosting.Activity, layout *topology.Topology, backupID string) 
 }
 
 // writeAtShard replaces no record, because release 0.1.0 let applications write during an unfinished restore.
-func writeAtShard(a hosting.Activity, records []protocol.Record) error {
+func writeAtShard(a nodeapi.Activity, records []protocol.Record) error {
 	for _, record := range records {
 		// The stored value would otherwise keep the whole frame in memory.
 		value := protocol.Value{Kind: record.Value.Kind, Counter: record.Value.Counter, Bytes: bytes.Clone(record.Value.Bytes)}

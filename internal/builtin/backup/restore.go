@@ -116,14 +116,16 @@ func retryScan(runScan func() error) error {
 
 func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (summary Summary, content digest, err error) {
 	summary, err = decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
-		if c.Layout.FindSite(site) == nil && slices.ContainsFunc(records, func(record protocol.Record) bool { return getOwner(site, record.Key) != "" }) {
-			// A snapshot opens only if c.Layout has every site of the cluster.
-			snapshot, err := scan.OpenIncompleteCluster(ctx, c.Run, c.Layout)
+		if c.GetLayout().FindSite(site) == nil && slices.ContainsFunc(records, func(record protocol.Record) bool { return getOwner(site, record.Key) != "" }) {
+			// A snapshot opens only if the layout has every site of the cluster.
+			snapshot, err := c.pinRecords(ctx, scan.OpenIncompleteCluster)
 			if err != nil {
 				return err
 			}
 			snapshot.Close()
-			return txerror.New(txerror.InvalidArgument, "the backup has records of site %.64q, which is not a site of this cluster", site)
+			if c.GetLayout().LacksSite(site) {
+				return txerror.New(txerror.InvalidArgument, "the backup has records of site %.64q, which is not a site of this cluster", site)
+			}
 		}
 		content.addRecords(site, records)
 		c.OnProgress(PhaseCheck, done.RecordCount, -1)
@@ -134,7 +136,7 @@ func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (summary
 
 // openSnapshot pins every record, and returns the snapshot and its restore marker.
 func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, protocol.RestoreMarker, error) {
-	snapshot, err := scan.OpenIncompleteCluster(ctx, c.Run, c.Layout)
+	snapshot, err := c.pinRecords(ctx, scan.OpenIncompleteCluster)
 	if err != nil {
 		return nil, protocol.RestoreMarker{}, err
 	}
@@ -147,7 +149,7 @@ func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, protocol.Res
 }
 
 func (c Cluster) readMarker(ctx context.Context, snapshot *scan.Snapshot) (protocol.RestoreMarker, error) {
-	data, err := readValue(ctx, snapshot, locateMarker(c.Layout), protocol.RestoreKey)
+	data, err := readValue(ctx, snapshot, locateMarker(c.GetLayout()), protocol.RestoreKey)
 	return protocol.DecodeRestoreMarker(protocol.Value{Bytes: data}), err
 }
 

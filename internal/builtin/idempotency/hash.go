@@ -32,6 +32,11 @@ func (i *Invocation) ComputeHash() [sha256.Size]byte {
 
 func (i *Invocation) computeDigest(arguments []byte) [sha256.Size]byte {
 	w := wire.Writer{Data: make([]byte, 0, 64)}
+	if i.Attributes != "" {
+		// No procedure has the empty name.
+		w.PutString("")
+		w.PutString(i.Attributes)
+	}
 	w.PutString(i.Procedure)
 	w.PutCount(len(arguments))
 	hash := sha256.New()

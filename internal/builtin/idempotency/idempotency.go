@@ -4,7 +4,7 @@
 package idempotency
 
 import (
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -29,8 +29,10 @@ const ReasonInputUnknown = "idempotency_input_unknown"
 type Invocation struct {
 	Key, Procedure string
 	Arguments      []byte
+	// Attributes has the encoded attributes of the caller. Only a caller with the same ones receives the recorded answer.
+	Attributes string
 	// Canonicalize is that of Procedure. It may be nil.
-	Canonicalize hosting.Canonicalizer
+	Canonicalize nodeapi.Canonicalizer
 }
 
 // WrapRequest changes a RequestRun so that it takes effect at most once for key.

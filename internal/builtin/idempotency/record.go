@@ -60,7 +60,8 @@ func DecodeRecord(key string, value []byte) (Record, error) {
 		return Record{}, idfloor.NewExpiredError(key)
 	}
 	if len(value) < RecordOverheadBytes {
-		return Record{}, txerror.New(txerror.Internal, "record of idempotency key %.64q has %d bytes, expected at least %d", key, len(value), RecordOverheadBytes)
+		return Record{}, txerror.New(txerror.Internal, "record of idempotency key %.64q has %d bytes, expected at least %d",
+			key, len(value), RecordOverheadBytes)
 	}
 	createdAt := binary.LittleEndian.Uint64(value[sha256.Size:])
 	record := Record{Hash: [sha256.Size]byte(value), HasEarlierHash: createdAt&currentHashFlag == 0,

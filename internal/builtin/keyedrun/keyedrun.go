@@ -11,7 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/idfloor"
@@ -24,12 +24,12 @@ const maxOutputBytes = protocol.MaxValueBytes - idempotency.RecordOverheadBytes
 
 // RunProcedure executes idempotency.RunProcedure in one round: it inserts the key's record in parallel with
 // the wrapped procedure, and the decision gives the record its value. canonicalize may be nil.
-func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments []byte, canonicalize hosting.Canonicalizer) ([]byte, error) {
+func RunProcedure(root *activity.Activity, layout *topology.Topology, arguments []byte, canonicalize nodeapi.Canonicalizer) ([]byte, error) {
 	invocation, err := idempotency.ParseInvocation(arguments)
 	if err != nil {
 		return nil, err
 	}
-	invocation.Canonicalize = canonicalize
+	invocation.Canonicalize, invocation.Attributes = canonicalize, root.GetClient().GetEncodedAttributes()
 	if !root.IsOneShotRoot() {
 		return nil, idempotency.NewMisuseError(invocation.Key)
 	}
@@ -117,6 +117,10 @@ func answerRepeat(root *activity.Activity, invocation *idempotency.Invocation, s
 func DeleteKey(a *activity.Activity, layout *topology.Topology, name string) error {
 	if err := idempotency.CheckKey(name); err != nil {
 		return err
+	}
+	if client := a.GetClient(); client.GetEncodedAttributes() != "" {
+		return txerror.New(txerror.PermissionDenied,
+			"client %q has attributes, so it may not delete an idempotency key, which may be another client's", client.Name)
 	}
 	shard, key := locateRecord(layout, name)
 	stored, err := a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})

@@ -73,6 +73,9 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 	}
 	goal.Change = goal.Change.GetGoal()
 	c.states = map[ident.NodeID]*NodeState{}
+	if goal.Change.Kind == topology.ChangeAddGroup {
+		return c.advanceAddition(goal)
+	}
 	work, err := planner{self: c.Self, layout: c.Topology, probe: c.Cluster.ProbeNode}.planGoal(goal)
 	if err == nil && len(work.moves)+len(work.awaited) > 0 {
 		return c.advanceMoves(work, goal.SkipsHandover), nil
@@ -204,7 +207,7 @@ func (c Controller) checkRemovedNodes(next *topology.Topology) (waitReason strin
 
 // commitTopology is done if next is the controller's version and no later one is committed.
 func (c Controller) commitTopology(next *topology.Topology) Progress {
-	if err := c.Cluster.RunTransaction(newCommitRequest(c.Topology, next)); err != nil {
+	if err := c.Cluster.RunTransaction(NewCommitRequest(c.Topology, next)); err != nil {
 		return Progress{WaitReason: "the transaction on the topology failed: " + err.Message}
 	}
 	if next == c.Topology {

@@ -16,6 +16,11 @@ func (c Controller) addSite(goal Goal, planned *topology.Topology) (Progress, er
 	if nodes == nil {
 		return Progress{WaitReason: "no node on a third site has answered yet"}, nil
 	}
+	return c.commitWithCreators(goal, nodes)
+}
+
+// commitWithCreators commits the change of goal, whose groups start on nodes, once all of those have the current version.
+func (c Controller) commitWithCreators(goal Goal, nodes []ident.NodeID) (Progress, error) {
 	change := goal.Change
 	for index, node := range nodes {
 		state := c.fetchState(node)

@@ -21,9 +21,9 @@ const (
 	ProcedureName = "fencetx.topology"
 )
 
-// newCommitRequest returns the transaction that replaces current with next. If they are equal, it
+// NewCommitRequest returns the transaction that replaces current with next. If they are equal, it
 // only confirms that current is the newest version.
-func newCommitRequest(current, next *topology.Topology) *protocol.Request {
+func NewCommitRequest(current, next *topology.Topology) *protocol.Request {
 	var w wire.Writer
 	w.PutUint(uint64(current.GetVersion()))
 	return &protocol.Request{Kind: protocol.RequestRun, Procedure: ProcedureName, Arguments: append(w.Data, topologyrecord.EncodeChanges(next.Changes)...)}
@@ -46,17 +46,17 @@ func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 		return nil, err
 	}
 	if topologyrecord.DecodeVersion(r.Data) > storedVersion {
-		_, err = a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationPut, Key: topologyrecord.Key, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: r.Data}})
+		_, err = a.Access(a.GetContext(), topologyrecord.Shard,
+			protocol.Operation{Kind: protocol.OperationPut, Key: topologyrecord.Key, Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: r.Data}})
 	}
 	return nil, err
 }
 
-// checkNoRestore refuses a site that encodedChanges adds after version during a restore, because its shards would have no
-// marker. In turn, the transaction that writes the markers reads the topology.
+// checkNoRestore refuses the groups that encodedChanges adds after version during a restore, because a new shard would
+// have no marker. In turn, the transaction that writes the markers reads the topology.
 func checkNoRestore(a *activity.Activity, encodedChanges []byte, version int) error {
 	changes, err := topologyrecord.DecodeChanges(encodedChanges)
-	addsSite := func(change topology.Change) bool { return change.Kind == topology.ChangeAddSite }
-	if err != nil || !slices.ContainsFunc(changes[min(version, len(changes)):], addsSite) {
+	if err != nil || !slices.ContainsFunc(changes[min(version, len(changes)):], topology.Change.AddsGroups) {
 		return err
 	}
 	stored, err := a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -8,9 +9,8 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -25,7 +25,7 @@ const (
 )
 
 // RunProcedure executes an encoded Request.
-func RunProcedure(a hosting.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
+func RunProcedure(a nodeapi.Activity, layout *topology.Topology, arguments []byte) ([]byte, error) {
 	request, err := DecodeRequest(arguments)
 	if err != nil {
 		return nil, err
@@ -61,15 +61,15 @@ func appendRecords(w wire.Writer, records []protocol.Record) []byte {
 
 // source is one shard of a merge. Its page has the records that the merge has not taken.
 type source struct {
-	shard ident.GroupID
+	protocol.Owner
 	protocol.Page
 }
 
 // ReadPage merges the results of q at shards.
-func ReadPage(a hosting.Activity, shards []ident.GroupID, q *protocol.Query) (page protocol.Page, _ error) {
+func ReadPage(a nodeapi.Activity, shards []protocol.Owner, q *protocol.Query) (page protocol.Page, _ error) {
 	sources := make([]*source, len(shards))
 	for index, shard := range shards {
-		sources[index] = &source{shard: shard, Page: protocol.Page{HasMore: true, Last: q.After}}
+		sources[index] = &source{Owner: shard, Page: protocol.Page{HasMore: true, Last: q.After}}
 	}
 	for round := range maxRounds {
 		drained := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !s.HasMore || len(s.Records) > 0 })
@@ -119,25 +119,38 @@ func takeReadyRecords(sources []*source, q *protocol.Query) (ready []protocol.Re
 }
 
 // readSources reads the next page of each source, in parallel.
-func readSources(a hosting.Activity, sources []*source, q protocol.Query) error {
-	if only := sources[0]; len(sources) == 1 && only.shard == a.GetShard() {
-		q.After = only.Last
-		page, err := a.ReadPage(&q)
+func readSources(a nodeapi.Activity, sources []*source, q protocol.Query) error {
+	if only := sources[0]; len(sources) == 1 && only.Shard == a.GetShard() {
+		q.After, q.Epoch = only.Last, only.Epoch
+		page, err := readInPlace(a, &q)
 		if !errors.Is(err, protocol.ErrNotInPlace) {
 			only.Page = page
 			return err
 		}
 	}
-	calls := make([]hosting.Call, len(sources))
+	calls := make([]nodeapi.Call, len(sources))
 	for index, s := range sources {
-		q.After = s.Last
-		calls[index] = hosting.Call{Shard: s.shard, Procedure: ShardProcedureName, Arguments: EncodeQuery(&q)}
+		q.After, q.Epoch = s.Last, s.Epoch
+		calls[index] = nodeapi.Call{Shard: s.Shard, Procedure: ShardProcedureName, Arguments: EncodeQuery(&q)}
 	}
 	results, err := scan.RunCalls(a, calls)
 	for index := 0; index < len(results) && err == nil; index++ {
 		sources[index].Page, err = DecodePage(results[index])
 	}
 	return err
+}
+
+// readInPlace reads what the hosting shard owned at q.Epoch, also from the shards that have split from it since (rule S2).
+func readInPlace(a nodeapi.Activity, q *protocol.Query) (protocol.Page, error) {
+	page, err := a.ReadPage(q)
+	if !errors.Is(err, protocol.ErrWrongShard) {
+		return page, err
+	}
+	successors, listErr := a.ListSuccessors(q.Epoch)
+	if listErr != nil || len(successors) == 0 {
+		return protocol.Page{}, cmp.Or(listErr, err)
+	}
+	return ReadPage(a, successors, q)
 }
 
 // EncodeQuery returns the arguments of RunAtShard.
@@ -147,22 +160,24 @@ func EncodeQuery(q *protocol.Query) []byte {
 	w.PutString(q.Index)
 	w.PutString(q.Term)
 	w.PutBool(q.IsGlobal)
+	w.PutByte(byte(q.Order))
 	protocol.PutKey(&w, q.After)
 	w.PutCount(q.Limit)
 	w.PutCount(q.MaxBytes)
 	w.PutBool(q.NoWait)
+	w.PutUint(q.Epoch)
 	return w.Data
 }
 
 // RunAtShard executes a query at the hosting shard.
-func RunAtShard(a hosting.Activity, arguments []byte) ([]byte, error) {
+func RunAtShard(a nodeapi.Activity, arguments []byte) ([]byte, error) {
 	r := &wire.Reader{Data: arguments}
-	q := protocol.Query{Range: protocol.GetKeyRange(r), Index: r.GetString(), Term: r.GetString(), IsGlobal: r.GetBool(),
-		After: protocol.GetKey(r), Limit: int(r.GetUint32()), MaxBytes: int(r.GetUint32()), NoWait: r.GetBool()}
+	q := protocol.Query{Range: protocol.GetKeyRange(r), Index: r.GetString(), Term: r.GetString(), IsGlobal: r.GetBool(), Order: protocol.Order(r.GetByte()),
+		After: protocol.GetKey(r), Limit: int(r.GetUint32()), MaxBytes: int(r.GetUint32()), NoWait: r.GetBool(), Epoch: r.GetUint()}
 	if r.Err != nil || q.Limit == 0 || q.MaxBytes == 0 {
 		return nil, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ShardProcedureName)
 	}
-	own := &source{shard: a.GetShard(), Page: protocol.Page{Last: q.After}}
+	own := &source{Owner: protocol.Owner{Shard: a.GetShard(), Epoch: q.Epoch}, Page: protocol.Page{Last: q.After}}
 	if err := readSources(a, []*source{own}, q); err != nil {
 		return nil, err
 	}

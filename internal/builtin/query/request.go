@@ -12,7 +12,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -33,6 +32,8 @@ type Request struct {
 	Cursor      string
 	Limit       int
 	NoWait      bool
+	// With an Order other than protocol.OrderAny, the records of Term follow the name Start.
+	Order protocol.Order
 }
 
 // putSelection encodes the fields that all pages of one listing share.
@@ -49,7 +50,15 @@ func (r *Request) Encode() []byte {
 	w.PutString(r.Cursor)
 	w.PutInt(int64(r.Limit))
 	w.PutBool(r.NoWait)
+	r.putOrder(&w)
 	return w.Data
+}
+
+// putOrder adds nothing for protocol.OrderAny, which is the only one that earlier clients and cursors have.
+func (r *Request) putOrder(w *wire.Writer) {
+	if r.Order != protocol.OrderAny {
+		w.PutByte(byte(r.Order))
+	}
 }
 
 // DecodeRequest is the inverse of Request.Encode.
@@ -57,7 +66,10 @@ func DecodeRequest(arguments []byte) (Request, error) {
 	r := &wire.Reader{Data: arguments}
 	request := Request{Site: r.GetString(), Affinity: r.GetString(), Prefix: r.GetString(), Start: r.GetString(), End: r.GetString(),
 		Index: r.GetString(), Term: r.GetString(), Cursor: r.GetString(), Limit: int(r.GetInt()), NoWait: r.GetBool()}
-	if r.Err != nil || r.HasMore() {
+	if r.HasMore() {
+		request.Order = protocol.Order(r.GetByte())
+	}
+	if r.Err != nil || r.HasMore() || request.Order > protocol.OrderDescending {
 		return Request{}, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 	}
 	return request, nil
@@ -79,7 +91,7 @@ func (r *Request) GetRange() protocol.KeyRange {
 }
 
 // resolveQuery validates the request.
-func (r *Request) resolveQuery(layout *topology.Topology) (*protocol.Query, []ident.GroupID, error) {
+func (r *Request) resolveQuery(layout *topology.Topology) (*protocol.Query, []protocol.Owner, error) {
 	if r.Limit < 0 || r.Limit > MaxLimit {
 		return nil, nil, txerror.New(txerror.InvalidArgument, "limit %d is outside the range 0 to %d", r.Limit, MaxLimit)
 	}
@@ -96,7 +108,12 @@ func (r *Request) resolveQuery(layout *topology.Topology) (*protocol.Query, []id
 		return nil, nil, err
 	}
 	after, err := r.decodeCursor()
-	return &protocol.Query{Range: r.GetRange(), Index: r.Index, Term: r.Term, IsGlobal: r.Site == "", After: after,
+	if r.Index != "" && r.Start != "" && r.Order == protocol.OrderAny {
+		return nil, nil, txerror.New(txerror.InvalidArgument, "after %.64q needs an order", r.Start)
+	} else if r.Index != "" && r.Start != "" && r.Cursor == "" {
+		after = r.NewKey(r.Start)
+	}
+	return &protocol.Query{Range: r.GetRange(), Index: r.Index, Term: r.Term, IsGlobal: r.Site == "", Order: r.Order, After: after,
 		Limit: cmp.Or(r.Limit, DefaultLimit), MaxBytes: MaxPageBytes, NoWait: r.NoWait}, shards, err
 }
 
@@ -104,6 +121,7 @@ func (r *Request) resolveQuery(layout *topology.Topology) (*protocol.Query, []id
 func (r *Request) encodeCursor(last protocol.Key) string {
 	var w wire.Writer
 	r.putSelection(&w)
+	r.putOrder(&w)
 	start := len(w.Data)
 	protocol.PutKey(&w, last)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(w.Data, crc32.ChecksumIEEE(w.Data))[start:])

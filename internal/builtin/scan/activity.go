@@ -4,21 +4,21 @@ import (
 	"errors"
 	"iter"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // IterateInActivity yields the records of keyRange at the timestamp of a's snapshot transaction, in the
 // order of their names. An error is the last element.
-func IterateInActivity(a hosting.Activity, keyRange Range) iter.Seq2[protocol.Record, error] {
+func IterateInActivity(a nodeapi.Activity, keyRange Range) iter.Seq2[protocol.Record, error] {
 	return func(yield func(protocol.Record, error) bool) {
 		view, cursors := a.NewViewID(), newCursors(keyRange.Shards)
 		defer func() {
 			closing := request{action: actionClose, view: view}
 			for _, c := range cursors {
 				if !c.isFinished {
-					closing.shards = append(closing.shards, c.shard)
+					closing.shards = append(closing.shards, c.Owner)
 				}
 			}
 			if len(closing.shards) > 0 {
@@ -26,13 +26,13 @@ func IterateInActivity(a hosting.Activity, keyRange Range) iter.Seq2[protocol.Re
 			}
 		}()
 		mergePages(cursors, func(drained []*cursor) error {
-			calls := make([]hosting.Call, len(drained))
+			calls := make([]nodeapi.Call, len(drained))
 			for index, c := range drained {
-				q := request{action: actionScanNext, view: view, prefix: keyRange.Prefix, after: c.after, maxBytes: keyRange.getPageBytes()}
+				q := request{action: actionScanNext, view: view, prefix: keyRange.Prefix, after: c.after, maxBytes: keyRange.getPageBytes(), epoch: c.Epoch}
 				if c.after.Name == "" {
 					q.action = actionScanFirst
 				}
-				calls[index] = hosting.Call{Shard: c.shard, Procedure: ProcedureName, Arguments: q.encodeArguments()}
+				calls[index] = nodeapi.Call{Shard: c.Shard, Procedure: ProcedureName, Arguments: q.encodeArguments()}
 			}
 			pages, err := RunCalls(a, calls)
 			if errors.Is(err, protocol.ErrViewLost) {

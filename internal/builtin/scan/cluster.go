@@ -2,15 +2,13 @@ package scan
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/txerror"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 )
 
 // OpenCluster pins every record of the cluster. It fails if layout lacks a site that exists at the
@@ -25,11 +23,8 @@ func OpenIncompleteCluster(ctx context.Context, run Runner, layout *topology.Top
 }
 
 func pinCluster(ctx context.Context, run Runner, layout *topology.Topology, pin action) (*Snapshot, error) {
-	snapshot, err := pinViews(ctx, run, Range{Shards: layout.GetShards("")}, pin)
-	if errors.Is(err, errShardOmitted) {
-		// The client learns of an added site soon.
-		return nil, txerror.New(txerror.Unavailable, "%v", err)
-	} else if err != nil {
+	snapshot, err := pinViews(ctx, run, Range{Shards: keyspace.GetOwners(layout, layout.ListServingShards()...)}, pin)
+	if err != nil {
 		return nil, err
 	}
 	if err := snapshot.checkSites(ctx, layout); err != nil {
@@ -40,7 +35,7 @@ func pinCluster(ctx context.Context, run Runner, layout *topology.Topology, pin 
 }
 
 func (s *Snapshot) checkSites(ctx context.Context, layout *topology.Topology) error {
-	for record, err := range s.Iterate(ctx, Range{Shards: []ident.GroupID{topologyrecord.Shard}, Prefix: protocol.NewPrefix(topologyrecord.Key.Space, topologyrecord.Key.Name)}) {
+	for record, err := range s.Iterate(ctx, Range{Shards: keyspace.GetOwners(layout, topologyrecord.Shard), Prefix: protocol.NewPrefix(topologyrecord.Key.Space, topologyrecord.Key.Name)}) {
 		if err != nil {
 			return err
 		}
@@ -51,12 +46,9 @@ func (s *Snapshot) checkSites(ctx context.Context, layout *topology.Topology) er
 	return nil
 }
 
-// errShardOmitted is not retryable, because a repeat of the request has the same shards.
-var errShardOmitted = &txerror.Error{Code: txerror.InvalidArgument, Reason: "shard_omitted", Message: "shard omitted"}
-
 // NewCheckedProcedure returns RunProcedure with a check that the pin of a whole cluster names every shard of getLayout.
-func NewCheckedProcedure(getLayout func() *topology.Topology) func(hosting.Activity, []byte) ([]byte, error) {
-	return func(a hosting.Activity, arguments []byte) ([]byte, error) {
+func NewCheckedProcedure(getLayout func() *topology.Topology) func(nodeapi.Activity, []byte) ([]byte, error) {
+	return func(a nodeapi.Activity, arguments []byte) ([]byte, error) {
 		q, err := decodeRequest(arguments)
 		if err == nil && (q.action == actionPin || q.action == actionPinIncomplete) && q.prefix == "" && len(q.shards) > 0 {
 			err = checkShards(getLayout(), q.shards)
@@ -68,13 +60,12 @@ func NewCheckedProcedure(getLayout func() *topology.Topology) func(hosting.Activ
 	}
 }
 
-func checkShards(layout *topology.Topology, shards []ident.GroupID) error {
+func checkShards(layout *topology.Topology, owners []protocol.Owner) error {
+	shards := keyspace.GetShardIDs(owners)
 	slices.Sort(shards)
-	for _, shard := range layout.GetShards("") {
+	for _, shard := range layout.ListServingShards() {
 		if _, isListed := slices.BinarySearch(shards, shard); !isListed {
-			err := *errShardOmitted
-			err.Message = "the snapshot would omit shard " + layout.GetGroup(shard).Name + ", which the client has not learned of"
-			return &err
+			return newStaleMapError("the snapshot would omit shard " + layout.GetGroup(shard).Name + ", which the client has not learned of")
 		}
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -19,7 +18,7 @@ const (
 
 // Range is the records of one prefix at some shards.
 type Range struct {
-	Shards []ident.GroupID
+	Shards []protocol.Owner
 	Prefix protocol.Prefix
 	// After, if it has a name, excludes the keys up to it. Only Snapshot.Iterate supports it.
 	After protocol.Key
@@ -36,7 +35,7 @@ func (r Range) getPageBytes() int {
 
 // cursor is the position of a scan at one shard.
 type cursor struct {
-	shard ident.GroupID
+	protocol.Owner
 	// after is the last key received. It has no name before the first page.
 	after      protocol.Key
 	isFinished bool
@@ -49,7 +48,7 @@ func (c *cursor) addPage(page []byte) error {
 	r := &wire.Reader{Data: page}
 	hasMore, records := r.GetBool(), protocol.GetRecords(r)
 	if r.Err != nil || hasMore && len(records) == 0 {
-		return txerror.New(txerror.Internal, "a page of %d bytes from shard %d is malformed", len(page), c.shard)
+		return txerror.New(txerror.Internal, "a page of %d bytes from shard %d is malformed", len(page), c.Shard)
 	}
 	if c.isFinished, c.pageLength = !hasMore, len(records); hasMore {
 		c.after = records[len(records)-1].Key
@@ -58,10 +57,10 @@ func (c *cursor) addPage(page []byte) error {
 	return nil
 }
 
-func newCursors(shards []ident.GroupID) []*cursor {
+func newCursors(shards []protocol.Owner) []*cursor {
 	cursors := make([]*cursor, len(shards))
-	for index, group := range shards {
-		cursors[index] = &cursor{shard: group}
+	for index, owner := range shards {
+		cursors[index] = &cursor{Owner: owner}
 	}
 	return cursors
 }

@@ -7,12 +7,12 @@
 package scan
 
 import (
+	"errors"
 	"slices"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -56,7 +56,9 @@ type request struct {
 	after    protocol.Key
 	maxBytes int
 	// shards has those at which a root runs the request. It is empty in a call.
-	shards []ident.GroupID
+	shards []protocol.Owner
+	// epoch is that of the hosting shard in a call.
+	epoch uint64
 }
 
 func (q request) encodeArguments() []byte {
@@ -67,14 +69,28 @@ func (q request) encodeArguments() []byte {
 	w.PutString(string(q.prefix))
 	protocol.PutKey(&w, q.after)
 	w.PutCount(q.maxBytes)
-	wire.PutList(&w, q.shards, protocol.PutGroup)
+	wire.PutList(&w, q.shards, func(w *wire.Writer, owner protocol.Owner) { protocol.PutGroup(w, owner.Shard) })
+	// Epochs that are absent are 0.
+	if q.epoch != 0 || slices.ContainsFunc(q.shards, func(owner protocol.Owner) bool { return owner.Epoch != 0 }) {
+		w.PutUint(q.epoch)
+		for _, owner := range q.shards {
+			w.PutUint(owner.Epoch)
+		}
+	}
 	return w.Data
 }
 
 func decodeRequest(arguments []byte) (request, error) {
 	r := &wire.Reader{Data: arguments}
 	q := request{action: action(r.GetByte()), view: protocol.ViewID{Token: r.GetFixed(), Timestamp: protocol.GetTimestamp(r)},
-		prefix: protocol.Prefix(r.GetString()), after: protocol.GetKey(r), maxBytes: int(min(r.GetUint(), MaxPageBytes)), shards: wire.GetList(r, protocol.GetGroup)}
+		prefix: protocol.Prefix(r.GetString()), after: protocol.GetKey(r), maxBytes: int(min(r.GetUint(), MaxPageBytes))}
+	q.shards = wire.GetList(r, func(r *wire.Reader) protocol.Owner { return protocol.Owner{Shard: protocol.GetGroup(r)} })
+	if r.HasMore() {
+		q.epoch = r.GetUint()
+		for index := range q.shards {
+			q.shards[index].Epoch = r.GetUint()
+		}
+	}
 	if r.Err != nil || r.HasMore() || q.action >= actionCount {
 		return request{}, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 	}
@@ -82,7 +98,7 @@ func decodeRequest(arguments []byte) (request, error) {
 }
 
 // RunProcedure executes a request in a snapshot transaction: at each of its shards, or else at the hosting shard.
-func RunProcedure(a hosting.Activity, arguments []byte) ([]byte, error) {
+func RunProcedure(a nodeapi.Activity, arguments []byte) ([]byte, error) {
 	q, err := decodeRequest(arguments)
 	switch {
 	case err != nil:
@@ -92,7 +108,7 @@ func RunProcedure(a hosting.Activity, arguments []byte) ([]byte, error) {
 	case q.action == actionClose:
 		return nil, a.CloseView(q.view.Token)
 	case q.action == actionPinIncomplete:
-		return nil, a.PinView(q.view.Token, q.prefix, idleTimeout)
+		return nil, a.PinView(q.view.Token, q.prefix, q.epoch, idleTimeout)
 	case q.action == actionPin:
 		return nil, pinCompleteView(a, q, idleTimeout)
 	case q.action == actionScanFirst:
@@ -119,8 +135,8 @@ func RunProcedure(a hosting.Activity, arguments []byte) ([]byte, error) {
 }
 
 // pinCompleteView fails if the shard has an unfinished restore at the snapshot's timestamp.
-func pinCompleteView(a hosting.Activity, q request, timeout time.Duration) error {
-	if err := a.PinView(q.view.Token, q.prefix, timeout); err != nil {
+func pinCompleteView(a nodeapi.Activity, q request, timeout time.Duration) error {
+	if err := a.PinView(q.view.Token, q.prefix, q.epoch, timeout); err != nil {
 		return err
 	}
 	stored, err := a.Access(a.GetContext(), a.GetShard(), protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
@@ -132,27 +148,31 @@ func pinCompleteView(a hosting.Activity, q request, timeout time.Duration) error
 
 // broadcastRequest runs q at each of its shards and returns the result of the last. A renewal or a close
 // ignores a shard that fails, whose view is then lost or expires.
-func broadcastRequest(a hosting.Activity, q request) (result []byte, err error) {
+func broadcastRequest(a nodeapi.Activity, q request) (result []byte, err error) {
 	shards, isMaintenance := q.shards, q.action == actionRenew || q.action == actionClose
 	q.shards = nil
-	call := hosting.Call{Procedure: ProcedureName, Arguments: q.encodeArguments()}
+	call := nodeapi.Call{Procedure: ProcedureName}
 	if isMaintenance {
 		call.Timeout = maintenanceTimeout
 	}
-	calls := make([]hosting.Call, len(shards))
-	for index, group := range shards {
-		call.Shard = group
+	calls := make([]nodeapi.Call, len(shards))
+	for index, owner := range shards {
+		q.epoch = owner.Epoch
+		call.Shard, call.Arguments = owner.Shard, q.encodeArguments()
 		calls[index] = call
 	}
 	results, err := RunCalls(a, calls)
 	if isMaintenance {
 		return nil, nil
 	}
+	if errors.Is(err, protocol.ErrWrongShard) {
+		return nil, newStaleMapError(err.Error())
+	}
 	return results[len(results)-1], err
 }
 
 // RunCalls waits for every call, and returns their results and the first error.
-func RunCalls(a hosting.Activity, calls []hosting.Call) (results [][]byte, firstErr error) {
+func RunCalls(a nodeapi.Activity, calls []nodeapi.Call) (results [][]byte, firstErr error) {
 	for chunk := range slices.Chunk(calls, protocol.MaxRunningChildren) {
 		for _, child := range a.StartCalls(chunk) {
 			result, err := child.Wait(a.GetContext())

@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 )
 
 const (
@@ -28,26 +29,30 @@ type Runner func(ctx context.Context, kind protocol.RequestKind, procedure strin
 type Snapshot struct {
 	run          Runner
 	view         protocol.ViewID
-	shards       []ident.GroupID
+	shards       []protocol.Owner
 	stopRenewals context.CancelFunc
 	renewals     sync.WaitGroup
 }
 
-// Open pins keyRange and renews its views until Close.
+// Open pins keyRange and renews its views until Close. It fails with protocol.ErrWrongShard if a shard has another epoch.
 func Open(ctx context.Context, run Runner, keyRange Range) (*Snapshot, error) {
 	return pinViews(ctx, run, keyRange, actionPin)
 }
 
 func pinViews(ctx context.Context, run Runner, keyRange Range, pin action) (*Snapshot, error) {
 	s := &Snapshot{run: run, view: protocol.ViewID{Token: rand.Uint64()}, shards: keyRange.Shards}
-	renewalContext, stopRenewals := context.WithCancel(context.Background())
-	s.stopRenewals = stopRenewals
 	_, timestamp, err := s.runRequest(ctx, request{action: pin, prefix: keyRange.Prefix, shards: s.shards})
 	if err != nil {
-		s.Close()
-		return nil, err
+		s.maintainViews(context.Background(), actionClose)
+		return nil, convertStaleMap(err)
 	}
-	s.view.Timestamp = timestamp
+	return AdoptViews(run, protocol.ViewID{Token: s.view.Token, Timestamp: timestamp}, s.shards), nil
+}
+
+// AdoptViews renews until Close the views that another procedure has pinned at shards.
+func AdoptViews(run Runner, view protocol.ViewID, shards []protocol.Owner) *Snapshot {
+	renewalContext, stopRenewals := context.WithCancel(context.Background())
+	s := &Snapshot{run: run, view: view, shards: shards, stopRenewals: stopRenewals}
 	s.renewals.Go(func() {
 		for {
 			select {
@@ -58,7 +63,7 @@ func pinViews(ctx context.Context, run Runner, keyRange Range, pin action) (*Sna
 			}
 		}
 	})
-	return s, nil
+	return s
 }
 
 func (s *Snapshot) runRequest(ctx context.Context, q request) ([]byte, clock.Timestamp, error) {
@@ -76,6 +81,9 @@ func (s *Snapshot) maintainViews(ctx context.Context, action action) {
 // GetTimestamp returns the snapshot's timestamp.
 func (s *Snapshot) GetTimestamp() clock.Timestamp { return s.view.Timestamp }
 
+// ListShards returns the shards that have a view.
+func (s *Snapshot) ListShards() []ident.GroupID { return keyspace.GetShardIDs(s.shards) }
+
 // Close releases the views.
 func (s *Snapshot) Close() {
 	s.stopRenewals()
@@ -84,7 +92,7 @@ func (s *Snapshot) Close() {
 }
 
 func (s *Snapshot) readPage(ctx context.Context, c *cursor, prefix protocol.Prefix, maxBytes int) error {
-	page, _, err := s.runRequest(ctx, request{action: actionRead, prefix: prefix, after: c.after, maxBytes: maxBytes, shards: []ident.GroupID{c.shard}})
+	page, _, err := s.runRequest(ctx, request{action: actionRead, prefix: prefix, after: c.after, maxBytes: maxBytes, shards: []protocol.Owner{c.Owner}})
 	if err != nil {
 		return err
 	}
@@ -127,7 +135,7 @@ func (s *Snapshot) VisitPages(ctx context.Context, visit func(group ident.GroupI
 			return err
 		}
 		defer visitors.Release(1)
-		return visit(c.shard, c.records)
+		return visit(c.Shard, c.records)
 	}
 	return runAtCursors(ctx, newCursors(s.shards), func(ctx context.Context, c *cursor) (err error) {
 		for ; err == nil && !c.isFinished; c.records = nil {

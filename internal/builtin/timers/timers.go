@@ -5,7 +5,7 @@ package timers
 
 import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -22,12 +22,12 @@ func AppendRecordHeader(data []byte, procedure string) []byte {
 }
 
 // FireTimer deletes the timer with the record recordName and runs its procedure. The result is empty if there is no record.
-func FireTimer(a hosting.Activity, layout *topology.Topology, recordName []byte) ([]byte, error) {
+func FireTimer(a nodeapi.Activity, layout *topology.Topology, recordName []byte) ([]byte, error) {
 	key := protocol.Key{Space: protocol.SpaceTimer, Name: string(recordName)}
 	if a.GetShard() != 0 {
 		return removeRecord(a, key)
 	}
-	value, err := runCall(a, hosting.Call{Shard: layout.LocateKey("", key.Name), Procedure: FireProcedure, Arguments: recordName})
+	value, err := runCall(a, nodeapi.Call{Shard: layout.LocateKey("", key.Name), Procedure: FireProcedure, Arguments: recordName})
 	if err != nil || len(value) == 0 {
 		return nil, err
 	}
@@ -36,12 +36,12 @@ func FireTimer(a hosting.Activity, layout *topology.Topology, recordName []byte)
 	if r.Err != nil {
 		return nil, txerror.New(txerror.Internal, "the record of timer %.64q is malformed", key.Name)
 	}
-	_, err = runCall(a, hosting.Call{Procedure: procedure, Arguments: r.Data})
+	_, err = runCall(a, nodeapi.Call{Procedure: procedure, Arguments: r.Data})
 	return []byte(procedure), err
 }
 
 // removeRecord returns the value that it has deleted.
-func removeRecord(a hosting.Activity, key protocol.Key) ([]byte, error) {
+func removeRecord(a nodeapi.Activity, key protocol.Key) ([]byte, error) {
 	stored, err := a.Access(a.GetContext(), a.GetShard(), protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: key})
 	if err != nil || stored.Kind == protocol.ValueAbsent {
 		return nil, err
@@ -50,6 +50,6 @@ func removeRecord(a hosting.Activity, key protocol.Key) ([]byte, error) {
 	return stored.Bytes, err
 }
 
-func runCall(a hosting.Activity, call hosting.Call) ([]byte, error) {
-	return a.StartCalls([]hosting.Call{call})[0].Wait(a.GetContext())
+func runCall(a nodeapi.Activity, call nodeapi.Call) ([]byte, error) {
+	return a.StartCalls([]nodeapi.Call{call})[0].Wait(a.GetContext())
 }

@@ -2,10 +2,11 @@ package topologyrecord
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -32,8 +33,30 @@ func ConfirmSites(ctx context.Context, access AccessFunc, layout *topology.Topol
 	return CheckSites(stored.Bytes, layout)
 }
 
+// ConfirmShards is ConfirmSites, and also requires that layout has every shard and that no split is unfinished.
+func ConfirmShards(ctx context.Context, access AccessFunc, layout *topology.Topology) error {
+	stored, err := access(ctx, Shard, protocol.Operation{Kind: protocol.OperationGet, Key: Key})
+	if err == nil {
+		err = CheckSites(stored.Bytes, layout)
+	}
+	if err != nil {
+		return err
+	}
+	changes, _ := DecodeChanges(stored.Bytes) // CheckSites has reported the error.
+	for _, change := range changes[min(layout.GetVersion(), len(changes)):] {
+		if change.Kind == topology.ChangeAddGroup {
+			return txerror.New(txerror.Unavailable, "the node has not learned of the topology change %q yet", change)
+		}
+	}
+	shards := layout.GetShards("")
+	if index := slices.IndexFunc(shards, layout.IsSplitUnfinished); index >= 0 {
+		return txerror.New(txerror.Unavailable, "the split that creates shard %s is unfinished", layout.GetGroup(shards[index]).Name)
+	}
+	return nil
+}
+
 // ListAddedSites returns the record Key with only the names of the added sites, because any client may call it.
-func ListAddedSites(a hosting.Activity, _ []byte) ([]byte, error) {
+func ListAddedSites(a nodeapi.Activity, _ []byte) ([]byte, error) {
 	stored, err := a.Access(a.GetContext(), Shard, protocol.Operation{Kind: protocol.OperationGet, Key: Key})
 	if err != nil {
 		return nil, err
@@ -49,7 +72,7 @@ func ListAddedSites(a hosting.Activity, _ []byte) ([]byte, error) {
 }
 
 // ConfirmSitesBySnapshot is ConfirmSites in a fresh snapshot of its own.
-func ConfirmSitesBySnapshot(ctx context.Context, dispatcher hosting.Dispatcher, layout *topology.Topology) error {
+func ConfirmSitesBySnapshot(ctx context.Context, dispatcher nodeapi.Dispatcher, layout *topology.Topology) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	response := dispatcher.Dispatch(ctx, protocol.Request{Kind: protocol.RequestRunSnapshot, Procedure: SitesProcedureName, Timeout: confirmationTimeout})

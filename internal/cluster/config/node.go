@@ -70,7 +70,9 @@ type Tuning struct {
 	TickInterval Duration `toml:"tick-interval,omitzero"`
 	// ExecutorCount is the number of the engine's executors.
 	ExecutorCount int `toml:"executor-count,omitzero"`
-	// ParallelUtilization is the share of one processor above which the engine's executors run on threads of their own.
+	// ParallelUtilization is the share of one processor above which the node uses its other processors too. 0.9 saves
+	// a quarter of a loaded node's processor time on a machine without steal time. It is not the default, because with steal
+	// time it saves little and lengthens the tail (journal/processor-count.md).
 	ParallelUtilization float64 `toml:"parallel-utilization,omitzero"`
 	// HedgeAppends, unless nil, sets protocol.Settings.HedgesAppends.
 	HedgeAppends *bool `toml:"hedge-appends,omitempty"`

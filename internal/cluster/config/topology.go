@@ -11,8 +11,10 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
 
 const (
@@ -27,6 +29,8 @@ var plainNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]*$`)
 // Topology is the input of `init`: a cluster file with the settings that all node files share.
 type Topology struct {
 	Cluster
+	// NodesPerHost is the number of nodes of each element of Site.Hosts. 0 stands for 1.
+	NodesPerHost uint8 `toml:"nodes-per-host"`
 	// ClientPort and PeerPort apply to Site.Hosts. Each repeat of a host takes the next two ports.
 	ClientPort uint16 `toml:"client-port"`
 	PeerPort   uint16 `toml:"peer-port"`
@@ -36,6 +40,8 @@ type Topology struct {
 	ListenHost string `toml:"listen-host"`
 	// ServerNames are further hosts, such as a load balancer's, in the certificate of every client port.
 	ServerNames []string `toml:"server-names"`
+	// ServerCertificateValidity, unless 0, is the lifetime of those certificates, which each init then issues anew.
+	ServerCertificateValidity Duration `toml:"server-certificate-validity"`
 	// DataDirectory has one subdirectory for each node.
 	DataDirectory               string     `toml:"data-dir"`
 	AllowUnauthenticatedClients bool       `toml:"allow-unauthenticated-clients"`
@@ -78,22 +84,29 @@ func (t *Topology) resolveAuthentication() error {
 	return nil
 }
 
-// expandHosts replaces Site.Hosts with nodes.
+// expandHosts replaces Site.Hosts with nodes. A host's nodes are adjacent and count as one for the default number of
+// shards, so that with three of them each host has one leader and two followers.
 func (t *Topology) expandHosts() error {
 	clientPort, peerPort := int(cmp.Or(t.ClientPort, defaultClientPort)), int(cmp.Or(t.PeerPort, defaultPeerPort))
 	useCounts := map[string]int{}
 	for index := range t.Sites {
 		site := &t.Sites[index]
+		nodesPerHost := int(max(t.NodesPerHost, 1))
+		if nodesPerHost > 1 {
+			site.ShardCount = cmp.Or(site.ShardCount, len(site.Nodes)+len(site.Hosts))
+		}
 		for _, host := range site.Hosts {
 			if !isHost(host) {
 				return fmt.Errorf("hosts of site %q lists %q; expected a host name or an IP address, without a port", site.Name, host)
 			}
-			site.Nodes = append(site.Nodes, Member{
-				Name:          fmt.Sprintf("%s-node-%d", site.Name, len(site.Nodes)+1),
-				ClientAddress: net.JoinHostPort(host, strconv.Itoa(clientPort+useCounts[host])),
-				PeerAddress:   net.JoinHostPort(host, strconv.Itoa(peerPort+useCounts[host])),
-			})
-			useCounts[host]++
+			for range nodesPerHost {
+				site.Nodes = append(site.Nodes, Member{
+					Name:          fmt.Sprintf("%s-node-%d", site.Name, len(site.Nodes)+1),
+					ClientAddress: net.JoinHostPort(host, strconv.Itoa(clientPort+useCounts[host])),
+					PeerAddress:   net.JoinHostPort(host, strconv.Itoa(peerPort+useCounts[host])),
+				})
+				useCounts[host]++
+			}
 		}
 		site.Hosts = nil
 	}
@@ -118,6 +131,9 @@ func (t *Topology) setCoordinatorCounts(stored *Cluster) {
 func (t *Topology) validateNodes() error {
 	if t.ListenHost != "" && !isHost(t.ListenHost) {
 		return fmt.Errorf("listen-host is %q; expected a host name or an IP address, without a port", t.ListenHost)
+	}
+	if validity := t.ServerCertificateValidity.Duration; validity != 0 && (validity < time.Second || validity > certs.MaxServerValidity) {
+		return fmt.Errorf("server-certificate-validity %s is outside the range 1s to %s", validity, certs.MaxServerValidity)
 	}
 	for _, name := range t.ServerNames {
 		if !isHost(name) {

@@ -111,7 +111,8 @@ func checkStoredValue[Value comparable](directory, name string, stored, requeste
 func newConfig(options Options) (*config.Cluster, error) {
 	siteCount, nodesPerSite := cmp.Or(options.SiteCount, DefaultSiteCount), cmp.Or(options.NodesPerSite, 1)
 	if siteCount < topology.ReplicaCount || nodesPerSite < 1 || nodesPerSite > MaxNodeCount/siteCount {
-		return nil, txerror.New(txerror.InvalidArgument, "site count is %d and nodes per site is %d; a cluster has at least %d sites, at least 1 node per site and at most %d nodes",
+		return nil, txerror.New(txerror.InvalidArgument,
+			"site count is %d and nodes per site is %d; a cluster has at least %d sites, at least 1 node per site and at most %d nodes",
 			siteCount, nodesPerSite, topology.ReplicaCount, MaxNodeCount)
 	}
 	cluster := &config.Cluster{ID: "dev-" + strings.ToLower(rand.Text()[:12]), Elimination: options.Elimination}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/durablefile"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -19,7 +20,7 @@ func initializeClients(directory string, cluster *config.Cluster) (tokenFiles []
 	if errors.Is(err, fs.ErrNotExist) {
 		list = &auth.ClientList{}
 		for _, right := range []auth.Right{auth.RightApplication, auth.RightOperator} {
-			tokenFile, err := writeToken(directory, list, string(right), []auth.Right{right})
+			tokenFile, err := writeToken(directory, list, auth.Client{Name: string(right), Rights: []auth.Right{right}})
 			if err != nil {
 				return nil, err
 			}
@@ -42,7 +43,8 @@ func checkClientsFile(directory string, cluster *config.Cluster, mayBeNew bool) 
 	if !cluster.AuthenticateClients || !isAbsent(path) || mayBeNew && isAbsent(traces...) {
 		return nil
 	}
-	return txerror.New(txerror.InvalidArgument, "%s is absent; copy it back from a node and repeat the command. To replace all tokens instead, delete %s and every %s, and run init",
+	return txerror.New(txerror.InvalidArgument,
+		"%s is absent; copy it back from a node and repeat the command. To replace all tokens instead, delete %s and every %s, and run init",
 		path, traces[0], filepath.Join(directory, nodesDirectoryName, "*", clientsFileName))
 }
 
@@ -50,23 +52,27 @@ func getTokenFile(directory, name string) string {
 	return filepath.Join(directory, tokensDirectoryName, name+".token")
 }
 
-func writeToken(directory string, list *auth.ClientList, name string, rights []auth.Right) (tokenFile string, err error) {
-	token, err := list.IssueToken(name, rights)
+func writeToken(directory string, list *auth.ClientList, client auth.Client) (tokenFile string, err error) {
+	token, err := list.IssueToken(client)
 	if err != nil {
 		return "", txerror.New(txerror.InvalidArgument, "%v", err)
 	}
-	tokenFile = getTokenFile(directory, name)
+	tokenFile = getTokenFile(directory, client.Name)
 	return tokenFile, certs.WriteSecret(tokenFile, []byte(token+"\n"))
 }
 
 // writeClientList writes the deployment's own copy last, so that a repeat of an interrupted change still applies.
 func writeClientList(directory string, cluster *config.Cluster, list *auth.ClientList) error {
-	for _, node := range cluster.GetTopology().ListMembers() {
-		// The operator may have moved the node's directory to its host.
-		err := config.WriteFile(filepath.Join(getNodeDirectory(directory, node.Name), clientsFileName), list)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+	err := updateNodeDirectories(cluster, func(id ident.NodeID) error {
+		err := config.WriteFile(filepath.Join(getNodeDirectory(directory, cluster.GetMember(id).Name), clientsFileName), list)
+		if errors.Is(err, fs.ErrNotExist) {
+			// The operator has moved the node's directory to its host.
+			return nil
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return config.WriteFile(filepath.Join(directory, clientsFileName), list)
 }
@@ -101,9 +107,9 @@ func updateClients(ctx context.Context, directory string, update func(*auth.Clie
 }
 
 // IssueToken adds a client to the deployment in directory, and returns the file with its token.
-func IssueToken(ctx context.Context, directory, name string, rights []auth.Right) (tokenFile string, err error) {
+func IssueToken(ctx context.Context, directory string, client auth.Client) (tokenFile string, err error) {
 	err = updateClients(ctx, directory, func(list *auth.ClientList) error {
-		tokenFile, err = writeToken(directory, list, name, rights)
+		tokenFile, err = writeToken(directory, list, client)
 		return err
 	})
 	return tokenFile, err

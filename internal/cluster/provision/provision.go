@@ -1,11 +1,12 @@
 // Package provision writes the files of a deployment: the cluster's CA, its clients' tokens, and one
 // self-contained directory for each node.
 //
-// Invariant: no function replaces an existing private key, certificate or token, and a directory never
-// changes to a cluster that its nodes' data would refuse. An interrupted call can be repeated.
+// Invariant: no function replaces an existing private key, certificate or token, other than a short-lived server
+// certificate, and a directory never changes to a cluster that its nodes' data would refuse. An interrupted call can be repeated.
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -33,6 +36,13 @@ const (
 	tokensDirectoryName = "tokens"
 
 	directoryMode = 0o700
+)
+
+const (
+	// In a cluster of more than maxClusterFileCopies nodes, their cluster files are hard links to one file. Copies
+	// would grow with the square of the node count.
+	maxClusterFileCopies = 128
+	maxConcurrentUpdates = 32
 )
 
 // lockTimeout is far above the time for which a command locks a directory. The dev command locks its own until it ends.
@@ -97,10 +107,9 @@ func Initialize(ctx context.Context, directory string, topology *config.Topology
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range topology.GetTopology().ListMembers() {
-		if err := writeNodeFiles(getNodeDirectory(directory, node.Name), topology, node.ID, authority); err != nil {
-			return nil, err
-		}
+	err = updateNodeDirectories(&topology.Cluster, func(id ident.NodeID) error { return writeNodeFiles(directory, topology, id, authority) })
+	if err != nil {
+		return nil, err
 	}
 	if topology.AuthenticateClients {
 		deployment.TokenFiles, err = initializeClients(directory, &topology.Cluster)
@@ -170,7 +179,10 @@ func AddNode(ctx context.Context, directory string, topology *config.Topology, n
 		return "", err
 	}
 	nodeDirectory = getNodeDirectory(directory, name)
-	err = errors.Join(config.WriteFile(filepath.Join(directory, clusterFileName), &topology.Cluster), writeNodeFiles(nodeDirectory, topology, node.ID, authority))
+	if err := config.WriteFile(filepath.Join(directory, clusterFileName), &topology.Cluster); err != nil {
+		return "", err
+	}
+	err = writeNodeFiles(directory, topology, node.ID, authority)
 	if err == nil && topology.AuthenticateClients {
 		_, err = initializeClients(directory, &topology.Cluster)
 	}
@@ -227,7 +239,8 @@ func checkDirectory(directory string, cluster *config.Cluster) (isEmpty bool, er
 		return false, txerror.New(txerror.InvalidArgument, "directory %s is not empty and has no %s; choose a new directory", directory, clusterFileName)
 	case err == nil && stored.GetStorageIdentity() != cluster.GetStorageIdentity():
 		return false, txerror.New(txerror.InvalidArgument, "directory %s holds the cluster %q, but the topology describes %q; "+
-			"names, counts and replica placement cannot change in this file, so use the topology command, or choose a new directory for a new cluster", directory, stored.GetStorageIdentity(), cluster.GetStorageIdentity())
+			"names, counts and replica placement cannot change in this file, so use the topology command, or choose a new directory for a new cluster",
+			directory, stored.GetStorageIdentity(), cluster.GetStorageIdentity())
 	case err != nil:
 		return false, err
 	}
@@ -262,8 +275,27 @@ func openAuthority(directory, clusterID string) (*certs.Authority, error) {
 	return authority, authority.WriteFiles(certificateFile, keyFile)
 }
 
-func writeNodeFiles(directory string, topology *config.Topology, id ident.NodeID, authority *certs.Authority) error {
+// updateNodeDirectories calls update for several members at once, because each file takes two syncs. It returns the
+// error of the first member that has one.
+func updateNodeDirectories(cluster *config.Cluster, update func(ident.NodeID) error) error {
+	members := cluster.GetTopology().ListMembers()
+	updateErrors := make([]error, len(members))
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdates)
+	for index, member := range members {
+		updates.Go(func() error {
+			updateErrors[index] = update(member.ID)
+			return nil
+		})
+	}
+	_ = updates.Wait() // The functions report through updateErrors.
+	return cmp.Or(updateErrors...)
+}
+
+// writeNodeFiles requires that the cluster file of deploymentDirectory is that of topology.
+func writeNodeFiles(deploymentDirectory string, topology *config.Topology, id ident.NodeID, authority *certs.Authority) error {
 	member := topology.GetMember(id)
+	directory := getNodeDirectory(deploymentDirectory, member.Name)
 	node := topology.NewNode(member)
 	node.ClusterPath, node.CAPath, node.CertificatePath, node.KeyPath = clusterFileName, caFileName, "certificate.pem", "key.pem"
 	err := ensureNodeCertificate(authority, id, certs.Files{
@@ -273,13 +305,18 @@ func writeNodeFiles(directory string, topology *config.Topology, id ident.NodeID
 	})
 	if err == nil && topology.AuthenticateClients {
 		node.ServerCertificatePath, node.ServerKeyPath, node.ClientsPath = "server.pem", "server-key.pem", clientsFileName
-		err = ensureServerCertificate(authority, member, topology.ServerNames,
+		err = ensureServerCertificate(authority, member, topology,
 			filepath.Join(directory, node.ServerCertificatePath), filepath.Join(directory, node.ServerKeyPath))
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(config.WriteFile(filepath.Join(directory, clusterFileName), &topology.Cluster), config.WriteFile(filepath.Join(directory, "node.toml"), &node))
+	if clusterPath := filepath.Join(directory, clusterFileName); len(topology.GetTopology().Nodes) <= maxClusterFileCopies {
+		err = config.WriteFile(clusterPath, &topology.Cluster)
+	} else {
+		err = durablefile.ReplaceWithLink(filepath.Join(deploymentDirectory, clusterFileName), clusterPath)
+	}
+	return errors.Join(err, config.WriteFile(filepath.Join(directory, "node.toml"), &node))
 }
 
 func ensureNodeCertificate(authority *certs.Authority, id ident.NodeID, files certs.Files) error {
@@ -294,14 +331,14 @@ func ensureNodeCertificate(authority *certs.Authority, id ident.NodeID, files ce
 	return credentials.WriteFiles(files)
 }
 
-func ensureServerCertificate(authority *certs.Authority, member config.Member, serverNames []string, certificateFile, keyFile string) error {
+func ensureServerCertificate(authority *certs.Authority, member config.Member, topology *config.Topology, certificateFile, keyFile string) error {
 	host, _, err := net.SplitHostPort(member.ClientAddress)
 	if err != nil {
 		return err
 	}
-	hosts := append([]string{host}, serverNames...)
-	if isAbsent(certificateFile, keyFile) {
-		return authority.WriteServerFiles(hosts, certificateFile, keyFile)
+	hosts, validity := append([]string{host}, topology.ServerNames...), topology.ServerCertificateValidity.Duration
+	if isAbsent(certificateFile, keyFile) || validity != 0 && authority.HasIssued(certificateFile) {
+		return authority.WriteServerFiles(hosts, validity, certificateFile, keyFile)
 	}
 	return addReissueHint(certs.VerifyServerFiles(hosts, certificateFile, keyFile), certificateFile, keyFile)
 }

@@ -2,6 +2,9 @@ package provision_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,6 +16,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/provision"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
@@ -95,7 +99,8 @@ func TestNodeDirectoriesAreSelfContainedAndHoldNoClusterSecret(t *testing.T) {
 		checkNoError(t, os.Rename(node.Directory, hostDirectory))
 		loaded, err := config.LoadNode(filepath.Join(hostDirectory, "node.toml"))
 		checkNoError(t, err)
-		if loaded.DataDirectory != "/data/"+node.Name || !strings.HasPrefix(loaded.ClientListenAddress, "0.0.0.0:") || loaded.Tuning.Lease.Milliseconds() != 700 {
+		if loaded.DataDirectory != "/data/"+node.Name || !strings.HasPrefix(loaded.ClientListenAddress, "0.0.0.0:") ||
+			loaded.Tuning.Lease.Milliseconds() != 700 {
 			t.Errorf("node file = %+v", loaded)
 		}
 		for path, content := range readFiles(t, hostDirectory, "") {
@@ -106,10 +111,11 @@ func TestNodeDirectoriesAreSelfContainedAndHoldNoClusterSecret(t *testing.T) {
 			}
 		}
 	}
-	if expected := []string{"https://a.example:7400", "https://a.example:7401", "https://192.0.2.2:7400", "https://[2001:db8::3]:7400", "https://d.example:2"}; !slices.Equal(urls, expected) {
+	if expected := []string{"https://a.example:7400", "https://a.example:7401", "https://192.0.2.2:7400",
+		"https://[2001:db8::3]:7400", "https://d.example:2"}; !slices.Equal(urls, expected) {
 		t.Errorf("URLs = %v; expected %v", urls, expected)
 	}
-	_, err = provision.IssueToken(t.Context(), directory, "after-the-move", []auth.Right{auth.RightOperator})
+	_, err = provision.IssueToken(t.Context(), directory, auth.Client{Name: "after-the-move", Rights: []auth.Right{auth.RightOperator}})
 	checkNoError(t, err)
 }
 
@@ -123,7 +129,8 @@ func TestRepeatedInitializeKeepsEveryKeyAndRevocation(t *testing.T) {
 
 	deployment, err := initializeText(t, directory, "log-level = 'debug'\n"+topologyText)
 	checkNoError(t, err)
-	if node, err := config.LoadNode(filepath.Join(deployment.Nodes[0].Directory, "node.toml")); err != nil || node.LogLevel.String() != "DEBUG" || deployment.IsNew {
+	if node, err := config.LoadNode(filepath.Join(deployment.Nodes[0].Directory, "node.toml")); err != nil ||
+		node.LogLevel.String() != "DEBUG" || deployment.IsNew {
 		t.Errorf("node = %+v, %v; IsNew = %t", node, err, deployment.IsNew)
 	}
 	_, err = initializeText(t, directory, strings.Replace(topologyText, `"test"`, `"other"`, 1))
@@ -199,7 +206,7 @@ func TestInvalidClientChangeIsRefused(t *testing.T) {
 		"does not match": {Name: "../name", Rights: []auth.Right{auth.RightOperator}},
 		"has the rights": {Name: "name", Rights: []auth.Right{"root"}},
 	} {
-		_, err := provision.IssueToken(t.Context(), directory, client.Name, client.Rights)
+		_, err := provision.IssueToken(t.Context(), directory, client)
 		checkError(t, err, message)
 	}
 	checkError(t, provision.RevokeToken(t.Context(), directory, "absent"), "does not exist")
@@ -265,4 +272,84 @@ func TestRepeatedInitKeepsOneCoordinatorForEachNode(t *testing.T) {
 	if len(updated.Groups) != len(created.Groups) {
 		t.Errorf("groups = %v; expected %v", updated.Groups, created.Groups)
 	}
+}
+
+// formatLargeTopology describes 3 sites with 15 hosts of 3 nodes each.
+func formatLargeTopology(deadline string) string {
+	text := fmt.Sprintf("cluster-id = 'large'\nnodes-per-host = 3\ndeadline = %q\n", deadline)
+	for site := range 3 {
+		text += fmt.Sprintf("[[sites]]\nname = 'site-%d'\nhosts = [", site)
+		for host := range 15 {
+			text += fmt.Sprintf("'10.0.%d.%d', ", site, host+1)
+		}
+		text += "]\n"
+	}
+	return text
+}
+
+func TestLargeDeploymentSharesOneClusterFileAndHasOneShardLeaderOnEachHost(t *testing.T) {
+	directory := t.TempDir()
+	for _, deadline := range []string{"3s", "4s"} {
+		deployment, err := initializeText(t, directory, formatLargeTopology(deadline))
+		checkNoError(t, err)
+		if len(deployment.Nodes) != 135 || len(deployment.Groups) != 3*(15+3) {
+			t.Fatalf("%d nodes and %d groups, expected 135 and 54", len(deployment.Nodes), len(deployment.Groups))
+		}
+		original, err := os.Stat(filepath.Join(directory, "cluster.toml"))
+		checkNoError(t, err)
+		for _, node := range deployment.Nodes {
+			linked, err := os.Lstat(filepath.Join(node.Directory, "cluster.toml"))
+			checkNoError(t, err)
+			if !os.SameFile(original, linked) {
+				t.Fatalf("with deadline %s, node %s has its own cluster file", deadline, node.Name)
+			}
+		}
+	}
+	cluster, err := config.LoadCluster(filepath.Join(directory, "cluster.toml"))
+	checkNoError(t, err)
+	layout, leaderHosts := cluster.GetTopology(), map[string]bool{}
+	for _, site := range layout.Sites {
+		for _, shard := range site.Shards {
+			leaderHosts[layout.GetNode(layout.GetGroup(shard).Replicas[0]).Machine] = true
+		}
+	}
+	if len(leaderHosts) != 45 {
+		t.Errorf("the 45 shard leaders are on %d hosts", len(leaderHosts))
+	}
+}
+
+func TestShortLivedCertificatesAreRenewedOnlyForMembers(t *testing.T) {
+	directory, foreignDirectory, text := t.TempDir(), t.TempDir(), "server-certificate-validity = '168h'\n"+topologyText
+	loadCertificate := func(node string) *x509.Certificate {
+		keyPair, err := tls.LoadX509KeyPair(filepath.Join(directory, "nodes", node, "server.pem"), filepath.Join(directory, "nodes", node, "server-key.pem"))
+		checkNoError(t, err)
+		return keyPair.Leaf
+	}
+	for _, path := range []string{directory, foreignDirectory} {
+		_, err := initializeText(t, path, text)
+		checkNoError(t, err)
+	}
+	for _, name := range []string{"server.pem", "server-key.pem"} {
+		checkNoError(t, os.Rename(filepath.Join(foreignDirectory, "nodes", "last", name), filepath.Join(directory, "nodes", "last", name)))
+	}
+	cluster, err := config.LoadCluster(filepath.Join(directory, "cluster.toml"))
+	checkNoError(t, err)
+	changes := []topology.Change{{Kind: topology.ChangeAddNode, Node: "added", Site: "b", PeerAddress: "added.example:1", ClientAddress: "added.example:2"}}
+	checkNoError(t, provision.RecordChanges(t.Context(), directory, cluster.GetStorageIdentity(), changes))
+	_, err = initializeText(t, directory, text)
+	checkNoError(t, err)
+	changes = append(changes, topology.Change{Kind: topology.ChangeRemoveNode, Node: "added"})
+	checkNoError(t, provision.RecordChanges(t.Context(), directory, cluster.GetStorageIdentity(), changes))
+	member, removed, foreign := loadCertificate("a-node-1"), loadCertificate("added"), loadCertificate("last")
+	_, err = initializeText(t, directory, text)
+	checkNoError(t, err)
+	renewed := loadCertificate("a-node-1")
+	if remaining := time.Until(renewed.NotAfter); renewed.Equal(member) || remaining > 168*time.Hour || remaining < 167*time.Hour {
+		t.Errorf("the member's certificate is unchanged, or expires in %s", remaining)
+	}
+	if !loadCertificate("added").Equal(removed) || time.Until(removed.NotAfter) > 168*time.Hour || !loadCertificate("last").Equal(foreign) {
+		t.Error("init has replaced the certificate of a removed node or of another CA, or has issued a long-lived one")
+	}
+	_, err = initializeText(t, directory, "server-certificate-validity = '99999h'\n"+topologyText)
+	checkError(t, err, "server-certificate-validity")
 }

@@ -5,12 +5,9 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
-
-// epochGap puts a planned descriptor above those in the log of a replica, whether or not they were committed.
-const epochGap = 1 << 20
 
 type locatedReplica struct {
 	node ident.NodeID
@@ -26,7 +23,7 @@ type groupView struct {
 	// replicas has the best one first.
 	replicas []locatedReplica
 	// evidence has committed positions of the group. Each MinEntryCount is unused.
-	evidence []progress.Loss
+	evidence []lossdetection.Loss
 	maxTerm  uint64
 }
 
@@ -45,11 +42,14 @@ func (v *groupView) addReport(node ident.NodeID, report GroupReport) {
 	if report.Descriptor.GetVersion() > v.newest.GetVersion() {
 		v.newest = report.Descriptor
 	}
-	v.maxTerm = max(v.maxTerm, report.Descriptor.MinTerm, report.Evidence.Term)
-	v.evidence = append(v.evidence, progress.Loss{Witness: node, Evidence: report.Evidence})
+	v.maxTerm = max(v.maxTerm, report.Descriptor.MinTerm)
+	for _, evidence := range report.Evidence {
+		v.maxTerm = max(v.maxTerm, evidence.Term)
+		v.evidence = append(v.evidence, lossdetection.Loss{Witness: node, Evidence: evidence})
+	}
 	if r := report.Replica; r != nil {
 		v.replicas = append(v.replicas, locatedReplica{node, r})
-		v.evidence = append(v.evidence, r.Loss, progress.Loss{Witness: node, Evidence: r.Applied})
+		v.evidence = append(v.evidence, r.Loss, lossdetection.Loss{Witness: node, Evidence: r.Applied})
 		v.maxTerm = max(v.maxTerm, r.Term, r.MinTerm, r.Loss.Term)
 	}
 }
@@ -64,7 +64,7 @@ func (v *groupView) sortReplicas(preferred []ident.NodeID) {
 			cmp.Compare(left.Generation, right.Generation),
 			compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged),
 			compareBools(v.hasMinLog(left), v.hasMinLog(right)),
-			progress.CompareMarks(left.GetLastMark(), right.GetLastMark()),
+			lossdetection.CompareMarks(left.GetLastMark(), right.GetLastMark()),
 			comparePositions(left.Last, right.Last),
 			compareBools(left.isIntact(), right.isIntact()))
 	})
@@ -89,10 +89,10 @@ func (v *groupView) getSource() locatedReplica {
 }
 
 // findLoss returns the latest evidence that the source lacks, or the zero Loss.
-func (v *groupView) findLoss() (loss progress.Loss) {
+func (v *groupView) findLoss() (loss lossdetection.Loss) {
 	for _, candidate := range v.evidence {
 		candidate.MinEntryCount = v.getSource().CountMissing(candidate.Mark)
-		if candidate.MinEntryCount > 0 && progress.CompareMarks(candidate.Mark, loss.Mark) > 0 {
+		if candidate.MinEntryCount > 0 && lossdetection.CompareMarks(candidate.Mark, loss.Mark) > 0 {
 			loss = candidate
 		}
 	}
@@ -119,7 +119,7 @@ func (v *groupView) electsIncompleteLog() bool {
 		return false
 	}
 	elected := slices.MaxFunc(candidates, func(left, right locatedReplica) int { return comparePositions(left.Last, right.Last) })
-	return slices.ContainsFunc(v.evidence, func(known progress.Loss) bool { return elected.CountMissing(known.Mark) > 0 })
+	return slices.ContainsFunc(v.evidence, func(known lossdetection.Loss) bool { return elected.CountMissing(known.Mark) > 0 })
 }
 
 // listAssumedVoters returns the voters that have restarted and not recovered since, if an old disk of one could hide a commit.
@@ -198,9 +198,9 @@ func (v *groupView) planGroup(hosts *hostSelector, acceptsLoss bool) GroupPlan {
 		plan.Assumed = assumed
 	}
 	d := &plan.Descriptor
-	d.Epoch, d.Origin, d.Learners, d.MinLog = d.Epoch+epochGap, 0, nil, topology.LogPosition{}
+	d.Epoch, d.Origin, d.Learners, d.MinLog = d.Epoch+topology.RecoveryEpochGap, 0, nil, topology.LogPosition{}
 	if plan.MayLoseCommits {
-		d.Generation, d.MinTerm = d.Epoch, v.maxTerm+progress.TermMargin
+		d.Generation, d.MinTerm = d.Epoch, v.maxTerm+lossdetection.TermMargin
 	}
 	if source.HasData {
 		v.keepReplicas(&plan)

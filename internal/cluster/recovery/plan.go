@@ -9,7 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -47,7 +47,7 @@ type GroupPlan struct {
 	// LoggedAt is the last wall clock reading in the source's log, in Unix seconds, or 0. It only informs the operator.
 	LoggedAt int64
 	// Loss is the latest evidence of entries that the source lacks, or zero.
-	Loss progress.Loss `json:",omitzero"`
+	Loss lossdetection.Loss `json:",omitzero"`
 }
 
 // MayLoseCommits reports whether the cluster may lack an acknowledged commit afterwards.

@@ -10,7 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -33,8 +33,8 @@ func buildLayout(t *testing.T) *topology.Topology {
 	return layout
 }
 
-func newMark(term, entryCount uint64) progress.Mark {
-	return progress.Mark{Term: term, Nonce: 2, EntryCount: entryCount}
+func newMark(term, entryCount uint64) lossdetection.Mark {
+	return lossdetection.Mark{Term: term, Nonce: 2, EntryCount: entryCount}
 }
 
 type replicaOption func(*Replica)
@@ -42,7 +42,7 @@ type replicaOption func(*Replica)
 // newReplica returns a log whose last leader has served entryCount entries in term.
 func newReplica(term, entryCount uint64, options ...replicaOption) *Replica {
 	r := &Replica{IsRecovered: true, Term: term, Last: topology.LogPosition{Term: term, Index: entryCount}}
-	r.HasData, r.Leaderships = true, []progress.Mark{newMark(term, entryCount)}
+	r.HasData, r.Leaderships = true, []lossdetection.Mark{newMark(term, entryCount)}
 	for _, apply := range options {
 		apply(r)
 	}
@@ -53,7 +53,7 @@ func withDamagedLog(r *Replica) { r.MayLackEntries = true }
 
 func withDamagedCheckpoint(r *Replica) { r.IsCheckpointDamaged = true }
 
-func withoutData(r *Replica) { r.LogSummary, r.MayLackEntries = progress.LogSummary{}, true }
+func withoutData(r *Replica) { r.LogSummary, r.MayLackEntries = lossdetection.LogSummary{}, true }
 
 func withLast(term, index uint64) replicaOption {
 	return func(r *Replica) { r.Term, r.Last = term, topology.LogPosition{Term: term, Index: index} }
@@ -61,8 +61,10 @@ func withLast(term, index uint64) replicaOption {
 
 func withGeneration(value uint64) replicaOption { return func(r *Replica) { r.Generation = value } }
 
-func withLoggedLoss(mark progress.Mark) replicaOption {
-	return func(r *Replica) { r.Loss = progress.Loss{Witness: 5, Evidence: progress.Evidence{Mark: mark}} }
+func withLoggedLoss(mark lossdetection.Mark) replicaOption {
+	return func(r *Replica) {
+		r.Loss = lossdetection.Loss{Witness: 5, Evidence: lossdetection.Evidence{Mark: mark}}
+	}
 }
 
 func withLoggedVoters(voters ...ident.NodeID) replicaOption {
@@ -78,7 +80,7 @@ type groupState struct {
 	lost       nodeList
 	replicas   replicaMap
 	descriptor topology.Descriptor
-	evidence   progress.Mark
+	evidence   lossdetection.Mark
 	preferred  nodeList
 }
 
@@ -91,7 +93,7 @@ func (g groupState) buildReports() (reports []Report) {
 		}
 	}
 	reports[0].Groups[0].Descriptor = g.descriptor
-	reports[len(reports)-1].Groups[0].Evidence.Mark = g.evidence
+	reports[len(reports)-1].Groups[0].Evidence = []lossdetection.Evidence{{Mark: g.evidence}}
 	return reports
 }
 
@@ -266,13 +268,13 @@ func TestPlanSelectsSource(t *testing.T) {
 func TestPlanSetsMinimums(t *testing.T) {
 	state := groupState{lost: nodeList{1}, replicas: replicaMap{2: newReplica(2, 5), 3: newReplica(2, 6)}}
 	state.descriptor = newDescriptor(4, nodeList{1, 2, 3}, nodeList{5})
-	expected := newDescriptor(4+epochGap, nodeList{3, 2}, nil)
+	expected := newDescriptor(4+topology.RecoveryEpochGap, nodeList{3, 2}, nil)
 	expected.MinLog = topology.LogPosition{Term: 2, Index: 6}
 	if actual := state.computePlan(t).Groups[0].Descriptor; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("without a loss the descriptor is %+v, expected %+v", actual, expected)
 	}
 	state.evidence = newMark(30, 1)
-	expected.Generation, expected.MinTerm = expected.Epoch, 30+progress.TermMargin
+	expected.Generation, expected.MinTerm = expected.Epoch, 30+lossdetection.TermMargin
 	if actual := state.computePlan(t).Groups[0].Descriptor; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("with a loss the descriptor is %+v, expected %+v", actual, expected)
 	}

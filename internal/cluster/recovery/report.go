@@ -13,7 +13,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -63,7 +63,7 @@ func (r Report) CopyRecoveryStates(running Report) {
 type GroupReport struct {
 	// Descriptor is the newest committed one that the node knows.
 	Descriptor topology.Descriptor
-	Evidence   progress.Evidence `json:",omitzero"`
+	Evidence   []lossdetection.Evidence `json:",omitempty"`
 	// Replica is nil if the node has none.
 	Replica *Replica `json:",omitempty"`
 }
@@ -76,7 +76,7 @@ type Replica struct {
 	Last       topology.LogPosition
 	// LoggedDescriptors are in the log, and may have been committed.
 	LoggedDescriptors []topology.Descriptor `json:",omitempty"`
-	progress.LogSummary
+	lossdetection.LogSummary
 	// MayLackEntries reports a replica that is blank or has a damaged log, and so may lack entries that it acknowledged.
 	MayLackEntries      bool
 	IsCheckpointDamaged bool

@@ -10,6 +10,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -157,7 +158,7 @@ func TestRunPlansFromFrozenNodes(t *testing.T) {
 	c := newLostVoterCluster(t)
 	c.beforeStep = func(_ ident.NodeID, step Step) error {
 		if step.Freezes {
-			c.reports[3].Groups[0].Replica, c.reports[5].Groups[0].Evidence.Mark = newReplica(2, 6), newMark(2, 7)
+			c.reports[3].Groups[0].Replica, c.reports[5].Groups[0].Evidence = newReplica(2, 6), []lossdetection.Evidence{{Mark: newMark(2, 7)}}
 		}
 		return nil
 	}
@@ -177,7 +178,7 @@ func TestRunPreviewsUnderLoad(t *testing.T) {
 	c.beforeStep = func(ident.NodeID, Step) error {
 		entryCount++
 		c.reports[2].Groups[0].Replica, c.reports[3].Groups[0].Replica = newReplica(2, entryCount), newReplica(2, entryCount)
-		c.reports[5].Groups[0].Evidence.Mark = newMark(2, entryCount)
+		c.reports[5].Groups[0].Evidence = []lossdetection.Evidence{{Mark: newMark(2, entryCount)}}
 		return nil
 	}
 	if result, err := c.runCommand(Request{Lost: nodeList{1}}); err != nil || result.Plan.MayLoseCommits() {

@@ -16,6 +16,9 @@ func (r HashRange) Contains(hash uint32) bool {
 	return r.Lower <= uint64(hash) && uint64(hash) < r.Upper
 }
 
+// IsEmpty reports whether r contains no hash.
+func (r HashRange) IsEmpty() bool { return r.Lower >= r.Upper }
+
 // GetEvenRange returns the range with the given index among rangeCount of equal size. It is part of the disk format.
 func GetEvenRange(index, rangeCount int) HashRange {
 	getBound := func(index int) uint64 { return (uint64(index)<<32 + uint64(rangeCount) - 1) / uint64(rangeCount) }

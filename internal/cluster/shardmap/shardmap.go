@@ -5,6 +5,7 @@
 package shardmap
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -16,7 +17,7 @@ type Shard struct {
 	Range HashRange
 }
 
-// Site has the shards of one site. Their ranges must ascend and cover every hash once.
+// Site has the shards of one site. Their ranges must cover every hash once.
 type Site struct {
 	Name   string
 	Shards []Shard
@@ -27,9 +28,15 @@ type Map struct {
 	sites       []Site
 	sitesByName map[string]siteEntry
 	partitions  []ident.GroupID
+	// partitionOwners has the distinct elements of partitions.
+	partitionOwners []ident.GroupID
+	// epochs is indexed by shard. It omits the shards above the highest that a move has named.
+	epochs    []uint64
+	moveCount uint64
 }
 
 type siteEntry struct {
+	// shards has those with a range, in ascending order.
 	shards []Shard
 	// onlyShard is 0 if the site has several. It saves LocateKey the hash and a cache miss.
 	onlyShard ident.GroupID
@@ -38,32 +45,33 @@ type siteEntry struct {
 // New returns the map of a new cluster, whose global partitions go to the shards of sites in rotation. It keeps sites,
 // which must not be empty.
 func New(sites []Site) Map {
-	m := indexSites(sites)
+	m := (&Map{}).replaceSites(sites)
 	shards := m.ListShards("")
 	m.partitions = make([]ident.GroupID, PartitionCount)
 	for partition := range m.partitions {
 		m.partitions[partition] = shards[partition%len(shards)]
 	}
+	m.indexPartitions()
 	return m
 }
 
 // AddSite returns m with another site, whose name must be new. The global partitions keep their shards.
 func (m *Map) AddSite(site Site) Map {
-	next := indexSites(append(slices.Clip(m.sites), site))
-	next.partitions = m.partitions
-	return next
+	return m.replaceSites(append(slices.Clip(m.sites), site))
 }
 
-func indexSites(sites []Site) Map {
-	m := Map{sites: sites, sitesByName: make(map[string]siteEntry, len(sites))}
+func (m *Map) replaceSites(sites []Site) Map {
+	next := *m
+	next.sites, next.sitesByName = sites, make(map[string]siteEntry, len(sites))
 	for _, site := range sites {
-		entry := siteEntry{shards: site.Shards}
-		if len(site.Shards) == 1 {
-			entry.onlyShard = site.Shards[0].ID
+		entry := siteEntry{shards: slices.DeleteFunc(slices.Clone(site.Shards), func(shard Shard) bool { return shard.Range.IsEmpty() })}
+		slices.SortFunc(entry.shards, func(left, right Shard) int { return cmp.Compare(left.Range.Lower, right.Range.Lower) })
+		if len(entry.shards) == 1 {
+			entry.onlyShard = entry.shards[0].ID
 		}
-		m.sitesByName[site.Name] = entry
+		next.sitesByName[site.Name] = entry
 	}
-	return m
+	return next
 }
 
 // LocateKey returns the shard that owns the record name at site. An empty site selects the global partitions. The
@@ -91,7 +99,7 @@ func locateHash(shards []Shard, hash uint32) ident.GroupID {
 	return shards[index].ID
 }
 
-// ListShards returns the shards of site in the order of their ranges, or those of all sites if site is empty. The
+// ListShards returns the shards of site in the order of their creation, or those of all sites if site is empty. The
 // result is empty for an unknown site.
 func (m *Map) ListShards(site string) (ids []ident.GroupID) {
 	for _, candidate := range m.sites {
@@ -102,4 +110,19 @@ func (m *Map) ListShards(site string) (ids []ident.GroupID) {
 		}
 	}
 	return ids
+}
+
+// ListOwners returns the shards that own records of site or, if site is empty, a global partition.
+func (m *Map) ListOwners(site string) (ids []ident.GroupID) {
+	if site == "" {
+		return slices.Clone(m.partitionOwners)
+	}
+	for _, shard := range m.sitesByName[site].shards {
+		ids = append(ids, shard.ID)
+	}
+	return ids
+}
+
+func (m *Map) indexPartitions() {
+	m.partitionOwners = slices.Clip(slices.Compact(slices.Sorted(slices.Values(m.partitions))))
 }

@@ -19,6 +19,9 @@ const (
 	ChangeAddNode ChangeKind = "add-node"
 	// ChangeAddSite adds Site, with Node as its first node, and its groups.
 	ChangeAddSite ChangeKind = "add-site"
+	// ChangeAddGroup adds a shard without records, for split number ShardCount of the shard Group. Without Group it adds
+	// coordinator number CoordinatorCount to Site. Node, if set, is the preferred leader. The Creators are the placement.
+	ChangeAddGroup ChangeKind = "add-group"
 	// ChangeMoveReplica, as a goal, gives Node a replica of Group. In a list of release 0.1.0, it
 	// replaces the initial voter on the site of Node.
 	ChangeMoveReplica ChangeKind = "move-replica"
@@ -27,6 +30,8 @@ const (
 	ChangeRecordVoters ChangeKind = "record-voters"
 	// ChangeRemoveNode removes Node, which must be no group's initial voter.
 	ChangeRemoveNode ChangeKind = "remove-node"
+	// ChangeMoveRecords passes records of Group to Move.Target. NewMoveChange returns it.
+	ChangeMoveRecords ChangeKind = "move-records"
 	// ChangeRemoveSite is only a goal: the removal of every node of Site.
 	ChangeRemoveSite ChangeKind = "remove-site"
 )
@@ -46,12 +51,16 @@ type Change struct {
 	ReplicaSites     [ReplicaCount - 1]string `toml:"replica-sites,omitzero" json:"replica_sites,omitzero"`
 	// Voters are node names.
 	Voters [ReplicaCount]string `toml:"voters,omitzero" json:"voters,omitzero"`
-	// Creators start the groups of a new site.
-	Creators Creators `toml:"creators,omitzero" json:"creators,omitzero"`
+	// Creators start the groups that the change adds.
+	Creators Creators   `toml:"creators,omitzero" json:"creators,omitzero"`
+	Move     RecordMove `toml:"move,omitzero" json:"move,omitzero"`
 }
 
 // AddsNode reports whether the change takes the next node ID.
 func (c Change) AddsNode() bool { return c.Kind == ChangeAddNode || c.Kind == ChangeAddSite }
+
+// AddsGroups reports whether the change takes the next group IDs.
+func (c Change) AddsGroups() bool { return c.Kind == ChangeAddSite || c.Kind == ChangeAddGroup }
 
 // String describes the change for an operator.
 func (c Change) String() string {
@@ -60,12 +69,16 @@ func (c Change) String() string {
 		return fmt.Sprintf("add node %s to site %s", c.Node, c.Site)
 	case ChangeAddSite:
 		return fmt.Sprintf("add site %s with node %s", c.Site, c.Node)
+	case ChangeAddGroup:
+		return c.describeAddedGroup()
 	case ChangeMoveReplica:
 		return fmt.Sprintf("move a replica of %s to %s", c.Group, c.Node)
 	case ChangeRemoveNode:
 		return "remove node " + c.Node
 	case ChangeRemoveSite:
 		return "remove site " + c.Site
+	case ChangeMoveRecords:
+		return c.describeMove()
 	case ChangeRecordVoters:
 		return fmt.Sprintf("record the voters of %s: %s", c.Group, strings.Join(c.Voters[:], ", "))
 	default:
@@ -76,7 +89,7 @@ func (c Change) String() string {
 // PutChanges encodes changes.
 func PutChanges(w *wire.Writer, changes []Change) {
 	wire.PutList(w, changes, func(w *wire.Writer, c Change) {
-		if c.HasCreators() {
+		if c.Kind == ChangeAddSite && c.HasCreators() {
 			c.Kind = kindWithCreators
 		}
 		for _, field := range []string{string(c.Kind), c.Node, c.Group, c.Site, c.PeerAddress, c.ClientAddress, c.ReplicaSites[0], c.ReplicaSites[1]} {
@@ -89,7 +102,10 @@ func PutChanges(w *wire.Writer, changes []Change) {
 				w.PutString(name)
 			}
 		}
-		if c.Kind == kindWithCreators {
+		if c.MovesRecords() {
+			putRecordMove(w, c.Move)
+		}
+		if c.Kind == kindWithCreators || c.Kind == ChangeAddGroup {
 			putCreators(w, c.Creators)
 		}
 	})
@@ -103,6 +119,12 @@ func GetChanges(r *wire.Reader) []Change {
 			ShardCount: r.GetUint32(), CoordinatorCount: r.GetUint32()}
 		if c.Kind == ChangeRecordVoters {
 			c.Voters = [...]string{r.GetString(), r.GetString(), r.GetString()}
+		}
+		if c.MovesRecords() {
+			c.Move = getRecordMove(r)
+		}
+		if c.Kind == ChangeAddGroup {
+			c.Creators = getCreators(r)
 		}
 		if c.Kind == kindWithCreators {
 			c.Kind, c.Creators = ChangeAddSite, getCreators(r)
@@ -183,8 +205,12 @@ func (t *Topology) ApplyChanges(changes ...Change) (*Topology, error) {
 func (t *Topology) MergeChanges(changes []Change) (*Topology, error) {
 	commonCount := min(len(changes), t.GetVersion())
 	for index := range commonCount {
-		if changes[index] != t.Changes[index] {
-			return nil, fmt.Errorf("topology change %d is %+v, expected %+v", index+1, changes[index], t.Changes[index])
+		switch actual, expected := changes[index], t.Changes[index]; {
+		case actual == expected:
+		case actual.String() == expected.String():
+			return nil, fmt.Errorf("topology change %d (%s) exists in two forms, whose creators or other fields differ", index+1, actual)
+		default:
+			return nil, fmt.Errorf("topology change %d is %s, expected %s", index+1, actual, expected)
 		}
 	}
 	return t.ApplyChanges(changes[commonCount:]...)
@@ -192,7 +218,7 @@ func (t *Topology) MergeChanges(changes []Change) (*Topology, error) {
 
 // applyChange replaces, and never modifies, the slices inside a site or a group, which earlier versions share.
 func (t *Topology) applyChange(change Change) error {
-	if change.HasCreators() && change.Kind != ChangeAddSite {
+	if change.HasCreators() && !change.AddsGroups() {
 		return fmt.Errorf("topology change %d of kind %.64q has creators", t.GetVersion(), change.Kind)
 	}
 	switch change.Kind {
@@ -200,10 +226,14 @@ func (t *Topology) applyChange(change Change) error {
 		return t.addNode(change)
 	case ChangeAddSite:
 		return t.addSite(change)
+	case ChangeAddGroup:
+		return t.addGroup(change)
 	case ChangeMoveReplica:
 		return t.moveReplica(change)
 	case ChangeRecordVoters:
 		return t.recordVoters(change)
+	case ChangeMoveRecords:
+		return t.moveRecords(change)
 	case ChangeRemoveNode:
 		return t.removeNode(change)
 	default:
@@ -240,7 +270,8 @@ func (t *Topology) addSite(change Change) error {
 		return fmt.Errorf("site name %.64q is empty or taken", change.Site)
 	}
 	shardCount, coordinatorCount := int(change.ShardCount), int(change.CoordinatorCount)
-	if min(shardCount, coordinatorCount) < 1 || max(shardCount, coordinatorCount) > MaxGroupsPerSite || len(t.Groups)+shardCount+coordinatorCount > MaxGroupCount {
+	if min(shardCount, coordinatorCount) < 1 || max(shardCount, coordinatorCount) > MaxGroupsPerSite ||
+		len(t.Groups)+shardCount+coordinatorCount > MaxGroupCount {
 		return fmt.Errorf("site %.64q has %d shards and %d coordinators; each count must be 1 to %d, and the cluster may have %d groups",
 			change.Site, shardCount, coordinatorCount, MaxGroupsPerSite, MaxGroupCount)
 	}
@@ -256,7 +287,8 @@ func (t *Topology) addSite(change Change) error {
 		}
 		replicaSites = append(replicaSites, siteIndex)
 	}
-	t.Sites, t.siteIndexes = append(t.Sites, Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteIndexes)
+	t.Sites, t.siteIndexes = append(t.Sites,
+		Site{Name: change.Site, IsAdded: true, initialSite: t.Sites[replicaSites[1]].initialSite}), maps.Clone(t.siteIndexes)
 	t.siteIndexes[change.Site] = home
 	if err := t.addNode(change); err != nil {
 		return err

@@ -24,7 +24,7 @@ func (n *Nonce) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Creator is a node that was running when a site was added, and on which the site's groups start.
+// Creator is a node that was running when groups were added, and on which they start.
 type Creator struct {
 	Node string `toml:"node" json:"node"`
 	// Token identifies the node's data directory. No other directory starts the groups without data.
@@ -33,7 +33,7 @@ type Creator struct {
 	Incarnation Nonce `toml:"incarnation" json:"incarnation"`
 }
 
-// Creators are the initial voters of a new site's groups, in order of preference for the leadership. The last is
+// Creators are the initial voters of the groups that a change adds, in order of preference for the leadership. The last is
 // the zero value if only two sites were running.
 type Creators [ReplicaCount]Creator
 
@@ -53,10 +53,10 @@ func (c Change) GetGoal() Change {
 	return c
 }
 
-// FindCreator returns the zero Creator unless a ChangeAddSite has created group on node.
+// FindCreator returns the zero Creator unless a change has created group on node.
 func (t *Topology) FindCreator(group ident.GroupID, node ident.NodeID) Creator {
 	if found := t.GetGroup(group); found != nil {
-		return t.Sites[found.Site].creators[node]
+		return found.creators[node]
 	}
 	return Creator{}
 }
@@ -67,16 +67,20 @@ func (t *Topology) startOnCreators(creators Creators, groups []Group) error {
 	if err != nil {
 		return err
 	}
-	site := &t.Sites[len(t.Sites)-1]
-	site.creators = map[ident.NodeID]Creator{}
-	for index, id := range voters {
-		site.creators[id] = creators[index]
-	}
+	byNode := indexCreators(creators, voters)
 	for index := range groups {
-		groups[index].Initial.Voters = voters
+		groups[index].Initial.Voters, groups[index].creators = voters, byNode
 		groups[index].mergeDescriptor(groups[index].Initial)
 	}
 	return nil
+}
+
+func indexCreators(creators Creators, voters []ident.NodeID) map[ident.NodeID]Creator {
+	byNode := map[ident.NodeID]Creator{}
+	for index, id := range voters {
+		byNode[id] = creators[index]
+	}
+	return byNode
 }
 
 func putCreators(w *wire.Writer, creators Creators) {

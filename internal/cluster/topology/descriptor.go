@@ -45,7 +45,7 @@ type Descriptor struct {
 	Learners []ident.NodeID
 	// Placement has the voters that the group converges to while these nodes answer, in order of preference.
 	Placement []ident.NodeID
-	// HashRange is empty for a coordinator.
+	// HashRange is the range with which a shard started. Topology.GetOwnership has the current one.
 	HashRange shardmap.HashRange
 }
 
@@ -249,3 +249,7 @@ func (t *Topology) GetNodeNames(nodes []ident.NodeID) []string {
 	}
 	return names
 }
+
+// RecoveryEpochGap is the rise of the epoch in a forced recovery. It puts the planned descriptor above those in the log
+// of a replica, whether or not they were committed.
+const RecoveryEpochGap = 1 << 20

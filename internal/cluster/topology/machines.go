@@ -2,6 +2,7 @@ package topology
 
 import (
 	"net"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -41,4 +42,21 @@ func (t *Topology) ListMachines(site int) (machines [][]ident.NodeID) {
 		machines[index] = append(machines[index], id)
 	}
 	return machines
+}
+
+// PrefersLastVoter holds for every second shard of a site that spreads its shards over several nodes. An outage of the site
+// then divides their leaders between both neighbouring sites.
+func (t *Topology) PrefersLastVoter(id ident.GroupID) bool {
+	group := t.GetGroup(id)
+	if group == nil {
+		return false
+	}
+	shards := t.Sites[group.Site].Shards
+	return slices.Index(shards, id)%2 == 1 && group.Initial.Voters[0] != t.GetGroup(shards[0]).Initial.Voters[0]
+}
+
+// SharesMachine reports whether two nodes run on one machine.
+func (t *Topology) SharesMachine(left, right ident.NodeID) bool {
+	machine := t.GetNode(left).Machine
+	return left == right || machine != "" && machine == t.GetNode(right).Machine
 }

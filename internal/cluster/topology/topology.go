@@ -51,8 +51,6 @@ type Site struct {
 
 	// initialSite is the site of version 0 whose round trips this one has.
 	initialSite int
-	// creators is empty unless the change that added the site has Creators.
-	creators map[ident.NodeID]Creator
 }
 
 // Node is one process. Site is an index into Topology.Sites.
@@ -78,6 +76,12 @@ type Group struct {
 	Descriptor Descriptor
 	// Initial is the descriptor of epoch 0, which depends only on Topology.Changes.
 	Initial Descriptor
+	// IsAdded reports that version 0 lacks the group.
+	IsAdded bool
+	// Source is the shard for whose split this one was added, or 0.
+	Source ident.GroupID
+	// creators is empty unless the change that added the group has Creators.
+	creators map[ident.NodeID]Creator
 }
 
 // Topology is one immutable version of a cluster, with a directory of its groups' descriptors. Nodes and Groups
@@ -130,7 +134,8 @@ func Build(sites []SiteSpec, getRoundTrip func(from, to int) time.Duration) (*To
 	}
 	var siteShards []shardmap.Site
 	for index, spec := range sites {
-		t.addSiteGroups(cmp.Or(spec.ShardCount, len(spec.Nodes)), cmp.Or(spec.CoordinatorCount, len(spec.Nodes)), findNearestSites(index, len(sites), getRoundTrip))
+		t.addSiteGroups(cmp.Or(spec.ShardCount, len(spec.Nodes)), cmp.Or(spec.CoordinatorCount, len(spec.Nodes)),
+			findNearestSites(index, len(sites), getRoundTrip))
 		siteShards = append(siteShards, t.describeSiteShards(index))
 	}
 	if len(t.Groups) > MaxGroupCount {
@@ -165,7 +170,8 @@ func (t *Topology) addGroups(role Role, roleName string, count int, replicaSites
 	home := replicaSites[0]
 	for index := range ids {
 		ids[index] = ident.GroupID(len(t.Groups) + 1)
-		group := Group{ID: ids[index], Name: fmt.Sprintf("%s/%s-%d", t.Sites[home].Name, roleName, index+1), Role: role, Site: home}
+		group := Group{ID: ids[index], Name: fmt.Sprintf("%s/%s-%d", t.Sites[home].Name, roleName, index+1), Role: role, Site: home,
+			IsAdded: t.Sites[home].IsAdded}
 		if role == RoleShard {
 			group.Initial.HashRange = shardmap.GetEvenRange(index, count)
 		}

@@ -97,7 +97,8 @@ func TestLocateKeySpreadsSequentialNames(t *testing.T) {
 			}
 		}
 	}
-	if cluster.LocateKey("unknown", "key") != 0 || cluster.GetGroup(0) != nil || cluster.GetGroup(25) != nil || cluster.GetNode(0) != nil || cluster.GetNode(13) != nil {
+	if cluster.LocateKey("unknown", "key") != 0 || cluster.GetGroup(0) != nil || cluster.GetGroup(25) != nil ||
+		cluster.GetNode(0) != nil || cluster.GetNode(13) != nil {
 		t.Error("an unknown site, group or node was found")
 	}
 }

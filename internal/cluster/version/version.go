@@ -7,5 +7,5 @@ package version
 // Number identifies one set of formats.
 type Number uint16
 
-// Current is the cluster version of this binary. docs/formats.md lists what each version has changed.
-const Current Number = 8
+// Current is the cluster version of this binary. docs/reference/formats.md lists what each version has changed.
+const Current Number = 9

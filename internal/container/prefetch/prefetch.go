@@ -26,12 +26,3 @@ func Slice[T any](slice []T) {
 
 // String prefetches the first bytes of text.
 func String(text string) { Slice(unsafe.Slice(unsafe.StringData(text), len(text))) }
-
-// callerFrameBytes covers the frames between a wait and the start of its request or task.
-const callerFrameBytes = 3 << 10
-
-// CallerFrames prefetches the stack above the caller. After a long wait, each return would otherwise miss the cache.
-func CallerFrames() {
-	var marker byte
-	prefetchRange(unsafe.Pointer(&marker), callerFrameBytes)
-}

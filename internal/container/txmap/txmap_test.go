@@ -14,7 +14,8 @@ func TestMapMatchesBuiltInMap(t *testing.T) {
 		// The strides make IDs collide in rings of every length.
 		stride := rapid.SampledFrom([]uint64{1, 8, 1024, 4096, 1 << 40}).Draw(t, "stride")
 		return ident.TransactionID{Coordinator: ident.GroupID(rapid.IntRange(0, 2).Draw(t, "coordinator")),
-			Term: rapid.Uint32Range(0, 1).Draw(t, "term"), Sequence: rapid.Uint64Range(0, 3).Draw(t, "multiple")*stride + rapid.Uint64Range(0, 1).Draw(t, "offset")}
+			Term:     rapid.Uint32Range(0, 1).Draw(t, "term"),
+			Sequence: rapid.Uint64Range(0, 3).Draw(t, "multiple")*stride + rapid.Uint64Range(0, 1).Draw(t, "offset")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		var actual txmap.Map[int]

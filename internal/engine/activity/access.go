@@ -41,7 +41,7 @@ func (a *Activity) Access(ctx context.Context, group ident.GroupID, operation pr
 // runAccess is Access under the executor's mutex.
 func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation, caller *callerContext) (protocol.Value, error) {
 	t, r := a.tree, a.tree.runtime
-	isInPlace := group == t.shard && t.root == nil && caller.err == nil && !t.residency.IsRemote()
+	isInPlace := group == t.shard && t.root == nil && caller.err == nil && !t.registration.IsRemote()
 	if isInPlace && t.isSerial() && a.phase == phaseRunning {
 		// Only a call can wait for the serial lock.
 		isInPlace = a.tryLockSerial()
@@ -53,7 +53,7 @@ func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation,
 	*access = lock.Access{Operation: *operation}
 	isFinished := a.tryAccess(access)
 	if !isFinished {
-		if read := t.residency.GetReadForTask(access); read != nil {
+		if read := t.registration.GetReadForTask(access); read != nil {
 			a.blockedCount++
 			r.runUnlocked(read.Run)
 			a.blockedCount--
@@ -74,6 +74,9 @@ func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation,
 		if wait.isRemote {
 			return a.runAccessCall(group, operation, caller)
 		}
+	}
+	if isMoved(access) {
+		return a.forwardAccess(operation, caller)
 	}
 	return access.Value, toError(access.Err)
 }
@@ -99,8 +102,8 @@ func (a *Activity) tryAccess(access *lock.Access) (isFinished bool) {
 		a.recordRequiredResult(access)
 		return true
 	}
-	access.Path, t.hasAccessed = a.path, true
-	isFinished = t.residency.Try(access, t.age)
+	access.Path, access.Caller, t.hasAccessed = a.path, t.caller, true
+	isFinished = t.registration.Try(access, t.age)
 	// The read may have failed the node, which ends the lease.
 	if err := a.checkFence(); err != nil {
 		access.Value, access.Err = protocol.Value{}, err
@@ -111,6 +114,9 @@ func (a *Activity) tryAccess(access *lock.Access) (isFinished bool) {
 }
 
 func (a *Activity) recordResult(access *lock.Access) {
+	if isMoved(access) {
+		return
+	}
 	if access.HasWritten {
 		a.hasWrites, a.tree.hasWritten = true, true
 	}
@@ -143,7 +149,7 @@ func (a *Activity) waitAccess(access *lock.Access, parker Parker) *accessWait {
 	a.getWaits().accesses = append(a.getWaits().accesses, wait)
 	// A sequence continues after the timeout of a required operation. A second timeout would outlast its call.
 	wait.SharesTimeout = a.tree.flags&protocol.CallSequence != 0 && a.hasRequiredFailure()
-	a.tree.residency.Wait(&wait.Wait, a.tree.age)
+	a.tree.registration.Wait(&wait.Wait, a.tree.age)
 	a.tree.scheduleStatus()
 	if a.tree.isTraced() {
 		a.tree.runtime.tracer.AddEvent(a.getID(), "wait began", wait.describeWait())
@@ -182,18 +188,14 @@ func (w *accessWait) applyEffect() {
 		return
 	}
 	a.waits = nil
-	if a.tree.flags&protocol.CallSequence != 0 {
-		a.tree.resumeSequence(&w.Access)
-	} else {
-		a.tree.finishOperation(&w.Access)
-	}
+	a.tree.continueCall(&w.Access)
 	// Only the shard finishes the wait of an operation's call, and it has no reference left then.
 	r.freedWaits = append(r.freedWaits, w)
 }
 
 // withdrawRequest fails the wait with cause, unless the operation has already been executed.
 func (w *accessWait) withdrawRequest(cause *txerror.Error) {
-	if w.activity.tree.residency.Cancel(&w.Wait) {
+	if w.activity.tree.registration.Cancel(&w.Wait) {
 		w.Err = cause
 	}
 	w.activity.recordResult(&w.Access)

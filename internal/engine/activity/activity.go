@@ -35,6 +35,8 @@ type Activity struct {
 	parentState
 	// self is how the parent sees a local child. It is nil for the top activity of a tree.
 	self *Child
+	// client is nil unless the activity runs on behalf of a token. It never changes, so user code reads it without the mutex.
+	client *protocol.Caller
 	// boundContext is nil except in a local child whose context may end before its parent does.
 	boundContext context.Context
 	procedure    Procedure

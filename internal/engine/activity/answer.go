@@ -77,7 +77,7 @@ func (t *root) getReplacement() *protocol.Replacement {
 func (t *root) demoteWriters() {
 	for index := range t.participants {
 		p := &t.participants[index]
-		if replacement := t.final.Replacement; replacement == nil || replacement.Shard != p.Shard {
+		if replacement := t.final.Replacement; replacement == nil || !t.runtime.env.Topology.IsSplitFrom(p.Shard, replacement.Shard) {
 			p.Flags &^= protocol.ParticipantHasWrites
 		}
 	}
@@ -102,6 +102,8 @@ func (t *root) newCommitResponse() protocol.Response {
 		t.runtime.env.Counters.Aborts++
 		return protocol.Response{Err: t.final.Err, Timestamp: t.timestamp, Outcome: protocol.OutcomeRecorded}
 	}
-	t.runtime.env.Counters.Commits++
+	if !t.isPoll {
+		t.runtime.env.Counters.Commits++
+	}
 	return protocol.Response{Result: t.top.payload, Timestamp: t.timestamp, Outcome: protocol.OutcomeCommitted}
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -70,6 +70,7 @@ func (a *Activity) RunCall(ctx context.Context, call Call) ([]byte, error) {
 // startProcedure starts call as the new child c.
 func (a *Activity) startProcedure(c *Child, call *Call, caller *callerContext) {
 	var invalid *txerror.Error
+	c.omitsClient = call.OmitsCaller
 	switch t := a.tree; {
 	case len(call.Arguments) > protocol.MaxPayloadBytes:
 		invalid = txerror.New(txerror.InvalidArgument, "arguments of procedure %q have %d bytes, above the limit %d",
@@ -108,6 +109,9 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	c.hasRequiredOperation = (call.IsOperation || call.IsSequence) && protocol.HasRequiredOperation(call.Arguments)
 	a.addChild(c, invalid)
 	if !c.isRunning() {
+		return
+	}
+	if isCompleted := c.tryCopies(call); isCompleted {
 		return
 	}
 	c.mayFail = a.isHedged
@@ -170,9 +174,9 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	t.scheduleStatus()
 	if t.flags&protocol.CallTracked == 0 && t.isVoting() {
 		// The vote shares the entry that the call waits for, so that the reply needs none of its own.
-		t.residency.Prepare()
+		t.registration.Prepare()
 	}
-	t.residency.WaitDurable((*callEvents)(c))
+	t.registration.WaitDurable((*callEvents)(c))
 }
 
 func (c *Child) setDeadlines(timeout time.Duration) {
@@ -193,7 +197,7 @@ func (c *Child) setDeadlines(timeout time.Duration) {
 	case t.root != nil:
 		c.release = t.root.getMaxRelease()
 	case t.flags&protocol.CallTracked != 0:
-		c.release = max(t.release, t.residency.GetRelease())
+		c.release = max(t.release, t.registration.GetRelease())
 	default:
 		c.release = t.release
 	}
@@ -227,6 +231,7 @@ func (e *callEvents) Transmit(node ident.NodeID) {
 	message.Age, message.Quiesce, message.Release, message.TimeoutAt = t.getLockAge(), c.quiesce, c.release, c.timeoutAt
 	message.Ancestors, message.Facts = message.Ancestors[:0], c.getExtra().facts
 	message.Procedure, message.Arguments, message.Delay = c.procedure, c.payload, t.getCallDelay()
+	message.Principal = c.getPrincipal()
 	if t.isTraced() {
 		message.Trace = t.runtime.tracer.GetSpan(c.parent.getID())
 	}

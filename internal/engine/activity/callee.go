@@ -3,8 +3,8 @@ package activity
 import (
 	"cmp"
 
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -27,7 +27,7 @@ func (r *Runtime) HandleCall(from ident.NodeID, leader *shard.Leader, call *prot
 	}
 	r.activities.addActivity(&t.top)
 	t.setTimer()
-	leader.Admit(&t.residency, t, call)
+	leader.Admit(&t.registration, t, call)
 }
 
 // initializeCallee makes the zero tree t that of call.
@@ -39,6 +39,7 @@ func (r *Runtime) initializeCallee(t *tree, from ident.NodeID, call *protocol.Ca
 	t.age, t.quiesce, t.release, t.busyTime = call.Age, call.Quiesce, call.Release, -r.env.Clock.GetElapsed()
 	t.knowledge, t.ancestors, t.timeoutAt = call.Facts, call.Ancestors, call.TimeoutAt
 	t.top.tree, t.top.path, t.top.payload, t.procedureBytes = t, call.Activity.Path, call.Arguments, call.ProcedureBytes
+	t.top.client = r.callers.decodeCaller(call.PrincipalBytes)
 	if t.isTraced() {
 		remote := *cmp.Or(call.Trace, &protocol.TraceParent{})
 		r.tracer.BeginSpan(call.Activity, getCallName(call.Flags, string(call.ProcedureBytes)), call.Shard, remote)
@@ -66,8 +67,9 @@ func (e *startEffect) applyEffect() {
 		t.runSequence()
 	case t.flags&protocol.CallPrepareOnly == 0:
 		a.spawnBody(a.procedure, a.payload)
-	case t.residency.CanVote():
+	case t.registration.CanVote():
 		t.hasAccessed, t.hasWritten = true, true
+		t.nameSplitTargets()
 		a.handleReturn(nil, nil)
 	default:
 		t.fenceTree(txerror.New(txerror.Aborted, "transaction %s has no locks to prepare at shard %s", t.id, t.runtime.env.Topology.GetGroup(t.shard).Name))
@@ -103,7 +105,7 @@ func (t *tree) prepareReply() {
 	if !t.isFresh() {
 		t.finishBusyTime()
 	}
-	if t.hasWritten && t.residency.HasVoted() {
+	if t.hasWritten && t.registration.HasVoted() {
 		// The vote of an earlier call covers these writes too.
 		t.flags |= protocol.CallPrepare
 	}
@@ -115,11 +117,11 @@ func (t *tree) prepareReply() {
 		t.sendReply()
 		return
 	case a.err != nil && a.hasWrites:
-		t.residency.Learn(nesting.NewFact(nesting.Undone, a.path))
+		t.registration.Learn(nesting.NewFact(nesting.Undone, a.path))
 	case a.err == nil && t.isVoting():
-		t.residency.Prepare()
+		t.registration.Prepare()
 	}
-	t.residency.WaitDurable(t)
+	t.registration.WaitDurable(t)
 	if len(a.payload) > link.MaxUnlimitedBytes {
 		t.chargeOutputBytes(len(a.payload))
 	}
@@ -143,7 +145,7 @@ func (t *tree) tryDirectReply() (isDirect bool) {
 	if len(t.participants) > 0 || len(a.events) > 0 || len(t.knowledge.GetFailures()) > 0 {
 		return false
 	}
-	isDirect = t.residency.TryDirectReply(t.caller, a.path, a.hasWrites, a.payload, t.busyTime)
+	isDirect = t.registration.TryDirectReply(t.caller, a.path, a.hasWrites, a.payload, t.busyTime)
 	if isDirect {
 		t.unregisterCallee()
 		if t.isRecyclable {
@@ -193,7 +195,7 @@ func (t *tree) sendReply() {
 	}
 	t.unregisterCallee()
 	a.endSpan(a.err)
-	if t.residency.IsRemote() {
+	if t.registration.IsRemote() {
 		r.remoteCount--
 	}
 	if a.err == errNotStarted {
@@ -225,7 +227,7 @@ func (t *tree) sendReply() {
 		// Nothing has left the quiesced subtree, so its locks protect no view.
 		reply.Status, mask = protocol.ReplyAborted, 0
 		aborted := nesting.NewFact(nesting.Aborted, a.path)
-		t.residency.Learn(aborted)
+		t.registration.Learn(aborted)
 		t.sendFacts([]nesting.Fact{aborted})
 	case a.err != nil:
 		reply.Status, mask = protocol.ReplyFailed, protocol.ParticipantInView
@@ -248,5 +250,17 @@ func (t *tree) sendReply() {
 		reply.Failures = t.listOwnFailures()
 	}
 	r.env.Links.Send(t.caller, reply)
-	t.residency.Leave()
+	t.attachMarks()
+	t.registration.Leave()
+}
+
+// attachMarks follows a reply, which may report locks and votes of shards that this node does not lead.
+func (t *tree) attachMarks() {
+	links := t.runtime.env.Links
+	if t.registration.IsRemote() {
+		links.AttachMarks(t.caller, t.shard)
+	}
+	for _, p := range t.participants {
+		links.AttachMarks(t.caller, p.Shard)
+	}
 }

@@ -36,6 +36,8 @@ type Child struct {
 	hasWrites bool
 	// hasUndecidedFailure marks a running selector with a required failure in an alternative, and a call that contains one.
 	hasUndecidedFailure bool
+	// omitsClient is hosting.Call.OmitsCaller.
+	omitsClient bool
 	call
 }
 

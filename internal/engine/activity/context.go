@@ -5,7 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -70,8 +71,11 @@ func (c *activityContext) Err() error {
 }
 
 func (c *activityContext) Value(key any) any {
-	if key == (hosting.TransactionKey{}) {
+	if key == (nodeapi.TransactionKey{}) {
 		return true
+	}
+	if key == (protocol.CallerKey{}) {
+		return c.client
 	}
 	return c.getCancelContext().Value(key)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -56,7 +56,8 @@ func (c *Child) getTargetName() string {
 	return protocol.GetOperationKey(c.payload).Name
 }
 
-// routeCall sends a running call to its shard's leader once it has credit. A prepare ends work, and so needs none.
+// routeCall sends a running call to its shard's leader once it has credit. A prepare ends work and a poll saves
+// it, so they need none.
 func (c *Child) routeCall() {
 	if !c.isRunning() {
 		return
@@ -66,7 +67,7 @@ func (c *Child) routeCall() {
 	if t.isKeySampled {
 		gate.GetKeySketch(t.isSnapshot()).CountKey(c.shard, c.getTargetName())
 	}
-	if gate.IsLimiting() && c.flags&protocol.CallPrepareOnly == 0 {
+	if gate.IsLimiting() && c.flags&protocol.CallPrepareOnly == 0 && !t.belongsToPoll() {
 		c.waitForCredit()
 	} else {
 		c.dispatchToLeader()
@@ -112,7 +113,7 @@ func (t *tree) startCreditWait() *creditWait {
 		w.basePriority += admission.ContinuationBonus
 	} else {
 		w.basePriority -= t.getStartPenalty()
-		w.IsScarce = t.scarceCount > 0
+		w.IsScarce = t.needsScarceCounter
 	}
 	if t.root != nil && t.root.session != nil && t.root.session.hasSentResult {
 		w.MinTimeout = openCreditTimeout
@@ -127,7 +128,7 @@ func (t *tree) getStartPenalty() (penalty admission.Priority) {
 	if t.isRetry {
 		penalty += admission.RetryPenalty
 	}
-	if t.scarceCount > 0 {
+	if t.needsScarceCounter {
 		penalty += admission.ScarcityPenalty
 	}
 	return penalty
@@ -210,11 +211,11 @@ func (r *Runtime) AdvanceAdmission(hasInput bool) (hasMore bool) {
 }
 
 // observeDelay tells flow control how long a call queued. It skips a call during which this node stalled, because
-// local time omits most of a stall, and one whose transfer took time.
+// local time omits most of a stall, one whose transfer took time, and a poll, which alone of its class waits for the log.
 func (c *Child) observeDelay(reply *protocol.Reply) {
 	env, sentAt := c.parent.tree.runtime.env, c.delivery.ChangedAt
 	isLarge := len(c.payload)+len(reply.Result) > link.MaxUnlimitedBytes
-	if reply.Status != protocol.ReplyAborted && !c.isLongRunning() && !isLarge && !env.Clock.HasJumpedSince(sentAt) {
+	if reply.Status != protocol.ReplyAborted && !c.isLongRunning() && !isLarge && !c.parent.tree.belongsToPoll() && !env.Clock.HasJumpedSince(sentAt) {
 		class := admission.Class{IsReplicated: len(reply.Participants) > 0, IsProcedure: c.isProcedure()}
 		env.Gate.ObserveCall(c.shard, c.delivery.Node, class, env.Clock.GetElapsed()-sentAt-reply.BusyTime)
 	}

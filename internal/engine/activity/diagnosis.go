@@ -87,6 +87,9 @@ func describeRecord(key protocol.Key) string { return fmt.Sprintf("record %q", k
 func (w *accessWait) describeWait() string {
 	t := w.activity.tree
 	subject := describeRecord(w.Operation.Key) + " at shard " + t.runtime.env.Topology.GetGroup(t.shard).Name
+	if w.IsFrozen() {
+		return "a split that moves " + subject
+	}
 	if w.IsLoading() {
 		return "a disk read of " + subject
 	}

@@ -11,5 +11,5 @@ func (r *Runtime) AdmitOperation(from ident.NodeID, leader *shard.Leader, call *
 	t := r.treePool.Get()
 	r.initializeCallee(t, from, call)
 	r.activities.addActivity(&t.top)
-	leader.Admit(&t.residency, t, call)
+	leader.Admit(&t.registration, t, call)
 }

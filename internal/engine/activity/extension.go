@@ -79,7 +79,7 @@ func (t *root) extendDeadline() (isUrgent bool) {
 }
 
 func (p *participant) needsExtension() bool {
-	return p.isCallee || p.Flags&protocol.ParticipantInView != 0
+	return p.isCallee || p.isSplitTarget || p.Flags&protocol.ParticipantInView != 0
 }
 
 // inspectCalls returns the lowest release time of the locks that the reply of a running call may bring

@@ -47,7 +47,7 @@ func (t *tree) reportFailures() {
 }
 
 func (t *tree) sendFacts(facts []nesting.Fact) {
-	if t.residency.IsRemote() && !t.isSnapshot() {
+	if t.registration.IsRemote() && !t.isSnapshot() {
 		t.runtime.env.SendToLeader(t.shard, &protocol.Facts{Transaction: t.id, Shard: t.shard, Facts: facts})
 	}
 	for _, p := range t.participants {

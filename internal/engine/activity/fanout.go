@@ -20,6 +20,7 @@ func (a *Activity) StartCalls(calls []Call) []*Child {
 	children, r := make([]*Child, len(calls)), a.tree.runtime
 	r.mutex.Lock()
 	defer r.unlockEngine()
+	a.tree.rankByScarcity(a.tree.findScarceDecreases(calls))
 	a.prepareFanOut(calls, &callerContext{})
 	for index := range calls {
 		children[index] = &Child{defersAcceptance: true}
@@ -30,13 +31,24 @@ func (a *Activity) StartCalls(calls []Call) []*Child {
 
 // RunCalls runs calls in parallel and returns once they have finished or a is fenced. The end of ctx interrupts
 // them. results must have a zero element for each call.
-//
-// No Child reaches the caller, so a reply stores its result and frees its Child while that is in the cache.
 func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result) {
 	r, caller := a.tree.runtime, a.inspectContext(ctx)
 	r.mutex.Lock()
 	defer r.unlockEngine()
-	a.prepareFanOut(calls, &caller)
+	decreases := a.tree.findScarceDecreases(calls)
+	a.tree.rankByScarcity(decreases)
+	if batch := a.planScarceBatch(ctx, calls, results, decreases); batch != nil {
+		batch.runRounds()
+	} else {
+		a.runCalls(&caller, calls, results)
+	}
+}
+
+// runCalls is one round of RunCalls. No Child reaches the caller, so a reply stores its result and frees its Child while
+// that is in the cache.
+func (a *Activity) runCalls(caller *callerContext, calls []Call, results []Result) {
+	r := a.tree.runtime
+	a.prepareFanOut(calls, caller)
 	if len(calls) > narrowFanOut && !a.isFenced {
 		r.wideBatchCallCount += len(calls) - narrowFanOut
 		defer func() { r.wideBatchCallCount -= len(calls) - narrowFanOut }()
@@ -46,11 +58,11 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 		c := r.childPool.Get()
 		c.result, c.defersAcceptance = &results[index], calls[index].Decoder != nil
 		hasDecoder = hasDecoder || c.defersAcceptance
-		a.startProcedure(c, &calls[index], &caller)
+		a.startProcedure(c, &calls[index], caller)
 	}
 	started := childRange{first: uint32(first), end: uint32(first + len(calls))}
 	a.blockedCount++
-	a.parkForChildren(&caller, started)
+	a.parkForChildren(caller, started)
 	a.parkForFailureAck()
 	a.prefetchResume(results)
 	if hasDecoder && a.checkFence() == nil {
@@ -65,8 +77,12 @@ func (a *Activity) RunCalls(ctx context.Context, calls []Call, results []Result)
 			results[index].Err = c.reportBatchResult(results[index].Err)
 		}
 	}
+	a.discardResultsIfFenced(results)
+}
+
+func (a *Activity) discardResultsIfFenced(results []Result) {
 	if err := a.checkFence(); err != nil {
-		for index := range calls {
+		for index := range results {
 			results[index] = Result{Err: err}
 		}
 	}
@@ -125,7 +141,6 @@ func (a *Activity) prepareFanOut(calls []Call, caller *callerContext) {
 		// Otherwise each caller would hold thousands of failed children until its first ones have finished.
 		t.fenceTree(errFanOutsFull)
 	}
-	t.rankByScarcity(calls)
 	if a.isHedged || caller.getTimeout(t) > 0 {
 		return
 	}

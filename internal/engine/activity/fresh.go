@@ -12,5 +12,5 @@ func (t *tree) getWriters() *ident.GroupSet {
 	if t.root != nil {
 		return t.root.writers
 	}
-	return t.residency.GetWriters()
+	return t.registration.GetWriters()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -26,26 +27,26 @@ func (t *tree) HandleHandover() {
 	// The shard of a tracked tree must log each shard that it calls (rule F8).
 	if t.top.isFenced || t.flags&protocol.CallTracked != 0 {
 		t.fenceTree(t.newHandoverError())
-		t.residency.Leave()
+		t.registration.Leave()
 		return
 	}
 	canceled, finished := t.top.cancelAccesses(nil, nil)
 	isTaskless := len(canceled) == 1 && canceled[0].parker == nil
 	if isTaskless && t.sequenceResult == nil {
-		t.residency.RefuseCall()
+		t.registration.RefuseCall()
 		return
 	}
 	for _, wait := range finished {
 		wait.activity.recordResult(&wait.Access)
 	}
 	if t.isVoting() {
-		t.residency.Prepare()
+		t.registration.Prepare()
 	}
 	t.isRecyclable = false
 	t.runtime.remoteCount++
-	t.residency.MakeRemote()
+	t.registration.MakeRemote()
 	if isTaskless {
-		t.callOperation(canceled[0].Operation)
+		t.callOperation(t.shard, canceled[0].Operation)
 		return
 	}
 	for _, wait := range canceled {
@@ -58,7 +59,7 @@ func (t *tree) HandleHandover() {
 func (a *Activity) cancelAccesses(canceled, finished []*accessWait) (_, _ []*accessWait) {
 	if a.waits != nil {
 		for _, wait := range a.waits.accesses {
-			wait.isRemote = a.tree.residency.Cancel(&wait.Wait)
+			wait.isRemote = a.tree.registration.Cancel(&wait.Wait)
 			if wait.isRemote {
 				canceled = append(canceled, wait)
 			} else {
@@ -75,14 +76,15 @@ func (a *Activity) cancelAccesses(canceled, finished []*accessWait) (_, _ []*acc
 	return canceled, finished
 }
 
-// callOperation executes a step of a remote sequence, and then continues the sequence.
-func (t *tree) callOperation(operation protocol.Operation) {
+// callOperation executes at group the operation of the tree's call, or a step of its sequence, which it then continues.
+func (t *tree) callOperation(group ident.GroupID, operation protocol.Operation) {
 	a, child := &t.top, &Child{}
-	a.startAccess(child, &Call{Shard: t.shard}, &operation, &callerContext{})
+	t.isRecyclable = false
+	a.startAccess(child, &Call{Shard: group}, &operation, &callerContext{})
 	a.notifyAfter(child.getRange(), func() {
 		access := lock.Access{Operation: operation}
 		access.Value, access.Err = child.reportValue()
-		t.resumeSequence(&access)
+		t.continueCall(&access)
 	})
 }
 

@@ -75,7 +75,7 @@ func (a *Activity) describeSubtree(procedure string, result *inspection.Transact
 			if wait.IsLoading() {
 				continue
 			}
-			if !inspection.AppendBounded(&result.Locks, t.residency.GetLeader().DescribeWait(&wait.Request), limit) {
+			if !inspection.AppendBounded(&result.Locks, t.registration.GetLeader().DescribeWait(&wait.Request), limit) {
 				result.IsTruncated = true
 				break
 			}

@@ -21,7 +21,7 @@ func (a *Activity) openLocal(c *Child, invalid *txerror.Error) {
 	if !c.isRunning() {
 		return
 	}
-	c.local = &Activity{self: c, isHedged: a.isHedged}
+	c.local = &Activity{self: c, client: c.getClient(), isHedged: a.isHedged}
 	c.local.registerInTree(a.tree, c.getPath())
 	if t := a.tree; t.isTraced() {
 		t.runtime.tracer.BeginSpan(c.local.getID(), "fencetx.subtransaction", t.shard, protocol.TraceParent{})

@@ -34,7 +34,7 @@ func (c *Child) startExtension() {
 	switch t := c.parent.tree; {
 	case t.root == nil && t.flags&protocol.CallTracked != 0:
 		c.isExtended = true
-		t.residency.AddCallee(c.shard)
+		t.registration.AddCallee(c.shard)
 	case t.root != nil && c.isLongRunning():
 		c.isExtended = true
 		if t.root.longCalls == nil {
@@ -56,7 +56,7 @@ func (c *Child) stopExtension() {
 	t := c.parent.tree
 	c.isExtended = false
 	if t.root == nil {
-		t.residency.RemoveCallee(c.shard)
+		t.registration.RemoveCallee(c.shard)
 		return
 	}
 	counts := t.root.longCalls.counts
@@ -90,7 +90,7 @@ func (c *Child) settleCallees(passesData bool) {
 		return
 	}
 	for _, shard := range c.getExtra().keptCallees {
-		c.parent.tree.residency.RemoveCallee(shard)
+		c.parent.tree.registration.RemoveCallee(shard)
 	}
 }
 

@@ -3,9 +3,9 @@ package activity
 import (
 	"bytes"
 
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -22,10 +22,14 @@ func (r *Runtime) hostOperation(from ident.NodeID, leader *shard.Leader, call *p
 	t := r.treePool.Get()
 	r.initializeCallee(t, from, call)
 	t.isRecyclable = true
-	leader.Admit(&t.residency, t, call)
+	leader.Admit(&t.registration, t, call)
 	r.applyEffects()
 	if t.top.phase == phaseRunning {
 		r.activities.addActivity(&t.top)
+		if len(t.top.children) > 0 {
+			// The activity has forwarded its operation.
+			r.activities.registerCaller(&t.top)
+		}
 		t.setTimer()
 	}
 	r.recycleFreed()
@@ -33,12 +37,17 @@ func (r *Runtime) hostOperation(from ident.NodeID, leader *shard.Leader, call *p
 
 // runOperation is the body of a call of one operation.
 func (t *tree) runOperation() {
-	if t.residency.IsRemote() {
+	if t.registration.IsRemote() {
 		t.Refuse()
 		return
 	}
 	access := &t.runtime.access
-	*access = lock.Access{Operation: protocol.GetOperation(&wire.Reader{Data: t.top.payload})}
+	arguments := wire.Reader{Data: t.top.payload}
+	*access = lock.Access{Operation: protocol.GetOperation(&arguments)}
+	if t.flags&protocol.CallProbe != 0 {
+		arguments.GetByte()
+		access.Followers = new(protocol.GetDemand(&arguments))
+	}
 	// The record would otherwise keep the whole frame in memory.
 	access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
 	if t.top.tryAccess(access) {
@@ -48,7 +57,20 @@ func (t *tree) runOperation() {
 	}
 }
 
+// continueCall passes the result of an access that has waited to the call of an operation or of a sequence.
+func (t *tree) continueCall(access *lock.Access) {
+	if t.flags&protocol.CallSequence != 0 {
+		t.resumeSequence(access)
+	} else {
+		t.finishOperation(access)
+	}
+}
+
 func (t *tree) finishOperation(access *lock.Access) {
+	if isMoved(access) {
+		t.forwardOperation(access.Operation)
+		return
+	}
 	if len(access.Value.Bytes) > link.MaxUnlimitedBytes {
 		t.top.handleReturn(t.runtime.largeResult.encodeValue(access.Value), access.Err)
 		return

@@ -6,9 +6,6 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// partialRevocationFactor is the limit on partial revocations, in units of that on single transactions.
-const partialRevocationFactor = 4
-
 // isRevocable reports whether c is a cancelled call whose parent need not wait for the acknowledgement (rule N12).
 func (c *Child) isRevocable() bool { return c.isRunning() && c.getExtra().revocableSince != 0 }
 
@@ -28,11 +25,11 @@ func (c *Child) scheduleRevocation(cause *txerror.Error) {
 // mayRevoke keeps half of the limit for the calls that have stalled.
 func (c *Child) mayRevoke() bool {
 	env := c.parent.tree.runtime.env
-	limit := partialRevocationFactor * getRevocationLimit(len(env.Topology.Groups))
+	counts, limits := getRevocationUsage(env, c.parent.tree.id.Coordinator)
 	if env.Clock.GetNow().Sub(c.getExtra().revocableSince) < stallDelay {
-		limit /= 2
+		limits.Partials /= 2
 	}
-	return c.isRevocable() && env.Revocations.GetPartialCount() < limit
+	return c.isRevocable() && counts.Partials < limits.Partials
 }
 
 // revokeCalls fails c and the adjacent revocable calls behind one revocation, which precedes every release of a lock in their views.

@@ -60,7 +60,7 @@ func (t *tree) PrefetchState(level int) {
 	if level == 0 {
 		prefetch.Value(t)
 	} else {
-		t.residency.PrefetchLeave()
+		t.registration.PrefetchLeave()
 	}
 }
 

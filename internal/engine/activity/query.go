@@ -35,7 +35,7 @@ func (a *Activity) runQueryStep(step func() *txerror.Error) *txerror.Error {
 	if err := a.checkFence(); err != nil {
 		return err
 	}
-	isInPlace := t.root == nil && !t.residency.IsRemote()
+	isInPlace := t.root == nil && !t.registration.IsRemote()
 	if isInPlace && t.isSerial() {
 		isInPlace = a.tryLockSerial()
 	}
@@ -54,7 +54,7 @@ func (a *Activity) readRecord(key protocol.Key, query *protocol.Query) (protocol
 }
 
 func (a *Activity) readRange(query *protocol.Query) (protocol.Page, *txerror.Error) {
-	read := a.tree.residency.BeginRangeRead(query, a.path, a.tree.age)
+	read := a.tree.registration.BeginRangeRead(query, a.path, a.tree.age)
 	for !read.IsFinished() {
 		var blocked *protocol.Key
 		err := a.runQueryStep(func() (err *txerror.Error) {
@@ -80,7 +80,7 @@ func (a *Activity) readIndex(query *protocol.Query) (protocol.Page, *txerror.Err
 	}
 	var read *shard.IndexRead
 	err := a.runQueryStep(func() (err *txerror.Error) {
-		read, err = a.tree.residency.BeginIndexRead(query, a.tree.age)
+		read, err = a.tree.registration.BeginIndexRead(query, a.tree.age)
 		return err
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ const releasedUseCount = math.MinInt64 / 2
 type Reference struct {
 	activity *Activity
 	runtime  *Runtime
+	client   *protocol.Caller
 	useCount atomic.Int64
 	flags    protocol.CallFlags
 }
@@ -29,7 +30,7 @@ type Reference struct {
 // NewReference returns nil unless a is a called activity. Otherwise its body must use only the result from then on.
 func (a *Activity) NewReference() *Reference {
 	if t := a.tree; a.self == nil && t.root == nil && t.initialFlags&protocol.CallSequence == 0 {
-		a.reference = &Reference{activity: a, runtime: t.runtime, flags: t.initialFlags & protocol.CallSnapshot}
+		a.reference = &Reference{activity: a, runtime: t.runtime, client: a.client, flags: t.initialFlags & protocol.CallSnapshot}
 	}
 	return a.reference
 }
@@ -40,7 +41,7 @@ func (a *Activity) releaseReference() {
 	if a.reference == nil || a.phase != phaseRunning || a.children != nil || a.waits != nil {
 		return
 	}
-	if t.serial == nil && !t.residency.IsRemote() {
+	if t.serial == nil && !t.registration.IsRemote() {
 		t.isRecyclable = a.reference.useCount.CompareAndSwap(0, releasedUseCount)
 	}
 }
@@ -70,7 +71,7 @@ func (r *Reference) Access(ctx context.Context, group ident.GroupID, operation p
 	return value, err
 }
 
-// GetContext is Activity.GetContext. Each method of the result pins the activity.
+// GetContext is Activity.GetContext. Each method of the result pins the activity, unless it reads the caller.
 func (r *Reference) GetContext() context.Context { return (*referenceContext)(r) }
 
 // UnwrapContext replaces a result of Reference.GetContext with that of Activity.GetContext.
@@ -90,4 +91,10 @@ func (c *referenceContext) pinContext() context.Context {
 func (c *referenceContext) Deadline() (time.Time, bool) { return c.pinContext().Deadline() }
 func (c *referenceContext) Done() <-chan struct{}       { return c.pinContext().Done() }
 func (c *referenceContext) Err() error                  { return c.pinContext().Err() }
-func (c *referenceContext) Value(key any) any           { return c.pinContext().Value(key) }
+
+func (c *referenceContext) Value(key any) any {
+	if key == (protocol.CallerKey{}) {
+		return c.client
+	}
+	return c.pinContext().Value(key)
+}

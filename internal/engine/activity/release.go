@@ -25,6 +25,8 @@ type pendingRelease struct {
 	id      ident.TransactionID
 	// releaseAt is an upper bound of the transaction's release times. It is unused if locks do not expire.
 	releaseAt clock.Timestamp
+	// age is that of the transaction, or 0 if it is unknown.
+	age clock.Timestamp
 	// isListed reports that shards has every shard that may hold a lock and has not acknowledged.
 	isListed bool
 	shards   []ident.GroupID
@@ -73,7 +75,7 @@ func (t *root) listReleasedShards() {
 	case p == nil:
 		return
 	case !slices.ContainsFunc(t.GetFailures(), isAborted):
-		p.isListed = true
+		p.isListed, p.age = true, t.age
 		for _, participant := range t.participants {
 			p.shards = append(p.shards, participant.Shard)
 		}
@@ -92,7 +94,8 @@ func (t *root) listReleasedShards() {
 func (p *pendingRelease) listAllShards() {
 	p.isListed = true
 	for _, group := range p.runtime.env.Topology.Groups {
-		if group.Role == topology.RoleShard {
+		// The source of an unfinished split names its target once that may have a lock.
+		if group.Role == topology.RoleShard && !p.runtime.env.Topology.IsSplitUnfinished(group.ID) {
 			p.shards = append(p.shards, group.ID)
 		}
 	}
@@ -141,7 +144,7 @@ func (p *pendingRelease) sendQueries() {
 	if len(p.waiters) > 0 {
 		due = min(due, env.Clock.GetNow().Add(releaseQueryInterval))
 		for _, shard := range p.shards {
-			env.SendToLeader(shard, &protocol.ReleaseQuery{Transaction: p.id, Shard: shard})
+			env.SendToLeader(shard, &protocol.ReleaseQuery{Transaction: p.id, Shard: shard, Age: p.age})
 		}
 	}
 	env.Timers.Set(&p.timer, due, p)
@@ -186,6 +189,12 @@ func (r *Runtime) HandleReleaseAck(ack *protocol.ReleaseAck) {
 		return
 	}
 	p.shards = slices.DeleteFunc(p.shards, func(shard ident.GroupID) bool { return shard == ack.Shard })
+	for _, target := range ack.SplitTargets {
+		if !slices.Contains(p.shards, target) {
+			p.shards = append(p.shards, target)
+			r.env.SendToLeader(target, &protocol.ReleaseQuery{Transaction: p.id, Shard: target, Age: p.age})
+		}
+	}
 	if len(p.shards) == 0 {
 		p.finishRelease(protocol.Response{Outcome: protocol.OutcomeAborted})
 	}

@@ -38,6 +38,7 @@ func (r *Runtime) HandleReply(from ident.NodeID, reply *protocol.Reply) {
 		}
 	default:
 		c.observeDelay(reply)
+		c.observeReadIndex(reply)
 		c.observeLastReply(reply)
 		if isDeferred := c.deferLateReply(reply); !isDeferred {
 			c.applyReply(reply)

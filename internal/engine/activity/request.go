@@ -9,7 +9,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -144,16 +143,32 @@ func (r *Runtime) checkStart(leader *coordinator.Leader, request *protocol.Reque
 }
 
 func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration) *root {
-	timestamp := max(r.env.Clock.GetNow()-clock.Timestamp(min(request.MaxStaleness, shard.MaxStaleness)), request.MinTimestamp)
+	timestamp := r.env.Clock.GetNow()
+	if request.Reads == nil {
+		timestamp = timestamp.Add(-min(request.MaxStaleness, shard.MaxStaleness))
+	}
+	timestamp = max(timestamp, request.MinTimestamp)
+	copyView := r.openCopyView(request)
+	if copyView != nil {
+		timestamp = cmp.Or(copyView.Timestamp, timestamp)
+	}
 	t := r.newRoot(timestamp, timeout, protocol.CallSnapshot)
+	t.copyView = copyView
 	if reads := request.Reads; reads != nil {
 		t.flags |= protocol.CallFresh
 		t.writers, reads.Timestamp = &reads.Writers, timestamp
 	}
+	t.top.client = r.callers.getOrCreateCaller(request.Principal)
 	t.countTransaction(request)
+	t.registerSnapshot()
+	return t
+}
+
+// registerSnapshot gives the root of a snapshot transaction its ID and starts its timer.
+func (t *root) registerSnapshot() {
+	r := t.runtime
 	r.snapshotSequence++
 	t.id = ident.TransactionID{Term: uint32(r.env.Self), Sequence: r.snapshotSequence}
 	t.top.registerInTree(&t.tree, "")
 	t.setTimer()
-	return t
 }

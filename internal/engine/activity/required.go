@@ -90,7 +90,7 @@ func (w *accessWait) withdrawIfRequired() {
 	case w.IsLoading():
 		w.Operation.NoWait = true
 	default:
-		isCanceled := t.residency.Cancel(&w.Wait)
+		isCanceled := t.registration.Cancel(&w.Wait)
 		if isCanceled {
 			w.Err = errWithdrawn
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -47,6 +48,8 @@ type root struct {
 	isRetry bool
 	// isExtensionSuspended reports that periodTimer waits for a renewal.
 	isExtensionSuspended bool
+	// isPoll marks the snapshot of a counterPoller.
+	isPoll bool
 	// timestamp is the commit timestamp, or while aborting the time of the abort.
 	timestamp clock.Timestamp
 	timeout   time.Duration
@@ -70,6 +73,12 @@ type root struct {
 	final *FinalAnswer
 	// writers is nil except in a fresh snapshot.
 	writers *ident.GroupSet
+	// copyView is nil except in a snapshot that may read the copies of replicated counters.
+	copyView *countercopy.View
+	// lender is nil unless the lock of that probe protects a failure in the root's view. borrowerCount counts the roots
+	// of which this one is the lender (rule N15).
+	lender        *root
+	borrowerCount int
 	// procedureName and stages are for operators.
 	procedureName string
 	stages        stage.Trace
@@ -100,14 +109,22 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 		}
 	}
 	t := r.newRoot(age, timeout, flags)
-	t.leader, t.isRetry = leader, request.Age > 0
+	t.isRetry = request.Age > 0
+	t.top.client = r.callers.getOrCreateCaller(request.Principal)
 	t.countTransaction(request)
-	leader.Begin(&t.entry, t, flags&protocol.CallInteractive != 0)
+	t.registerAtLeader(leader)
+	return t
+}
+
+// registerAtLeader gives a read-write root its ID and starts its timers.
+func (t *root) registerAtLeader(leader *coordinator.Leader) {
+	env := t.runtime.env
+	t.leader = leader
+	leader.Begin(&t.entry, t, t.flags&protocol.CallInteractive != 0)
 	t.id = t.entry.ID
 	t.top.registerInTree(&t.tree, "")
 	t.setTimer()
-	r.env.Timers.Set(&t.periodTimer, now.Add(r.env.Settings.CohortPeriod), (*rootPeriod)(t))
-	return t
+	env.Timers.Set(&t.periodTimer, env.Clock.GetNow().Add(env.Settings.CohortPeriod), (*rootPeriod)(t))
 }
 
 // Cancel implements Ticket.
@@ -117,7 +134,9 @@ func (t *root) Cancel() { t.fenceTree(appendWait(protocol.ErrRequestCanceled, t.
 func (t *root) GetFailures() []nesting.Fact { return t.knowledge.GetFailures() }
 
 func (t *root) sendResponse(response protocol.Response) {
-	t.observeOutcome(&response)
+	if !t.isPoll {
+		t.observeOutcome(&response)
+	}
 	response.Age = t.age
 	listeners := t.listeners
 	t.listeners = nil
@@ -133,7 +152,9 @@ func (t *root) beginAbort() {
 	}
 	env := t.runtime.env
 	t.state, t.timestamp = rootAborting, env.Clock.GetNow()
-	env.Counters.Aborts++
+	if !t.isPoll {
+		env.Counters.Aborts++
+	}
 	t.leaveCohorts()
 	env.Timers.Set(&t.periodTimer, t.timestamp.Add(stallDelay), (*rootPeriod)(t))
 	if t.session != nil {
@@ -144,8 +165,11 @@ func (t *root) beginAbort() {
 }
 
 // finishPreparing is called when all children have settled. It reports false if it has started a round of prepares,
-// or waits for HandleDecisionTime.
+// or waits for HandleDecisionTime or for its borrowers.
 func (t *root) finishPreparing() (isFinished bool) {
+	if t.borrowerCount > 0 {
+		return false
+	}
 	if t.state != rootRunning && t.state != rootPreparing {
 		return true
 	}
@@ -159,16 +183,18 @@ func (t *root) finishPreparing() (isFinished bool) {
 		if t.isDiscardingWrites() {
 			t.demoteWriters()
 		}
-		for _, p := range t.participants {
-			if needsVote(p.Flags) {
-				c := &Child{}
-				t.top.appendChild(c)
-				c.dispatchCall(&Call{Shard: p.Shard}, protocol.CallPrepareOnly)
-			}
+	}
+	// A vote may name the target of a split, which gets the next round.
+	for index := range t.participants {
+		if p := &t.participants[index]; p.awaitsPrepare() {
+			p.isAskedToVote = true
+			c := &Child{}
+			t.top.appendChild(c)
+			c.dispatchCall(&Call{Shard: p.Shard}, protocol.CallPrepareOnly)
 		}
-		if t.top.runningCount > 0 {
-			return false
-		}
+	}
+	if t.top.runningCount > 0 {
+		return false
 	}
 	if cause := t.getStepDownCause(); cause != nil {
 		// A commit would end with an unknown outcome.
@@ -190,6 +216,7 @@ func (t *root) finishPreparing() (isFinished bool) {
 
 // finishTransaction commits or releases a transaction whose activities are all quiesced.
 func (t *root) finishTransaction() {
+	t.returnBorrowedLock()
 	if t.state == rootAborting {
 		t.runtime.env.Counters.AbortCleanup.Observe(t.runtime.env.Clock.GetNow().Sub(t.timestamp))
 		t.releaseParticipants(0)
@@ -251,7 +278,9 @@ func (t *root) releaseParticipants(except protocol.ParticipantFlags) {
 	t.leaveCohorts()
 	t.runtime.activities.removeActivity(&t.top)
 	if t.session == nil {
-		t.runtime.oneShotCount--
+		if !t.isPoll {
+			t.runtime.oneShotCount--
+		}
 		defer t.freeMemory()
 	}
 	if t.leader == nil {
@@ -312,8 +341,8 @@ func (t *root) abandonCalls() {
 	t.top.visitCalls(func(c *Child) { c.abandonCall(t.top.err) })
 }
 
-// HandleQuestion implements coordinator.Root.
-func (t *root) HandleQuestion(urgency protocol.Urgency) {
+// HandleLockInquiry implements coordinator.Root.
+func (t *root) HandleLockInquiry(urgency protocol.Urgency) {
 	t.runtime.queueFunction(func() { t.answerQuestion(urgency) })
 }
 
@@ -330,17 +359,11 @@ func (t *root) answerQuestion(urgency protocol.Urgency) {
 		// A new leader asks about each transaction whose locks it restores.
 		t.top.visitCalls((*Child).abandonIfHarmless)
 		isBlocking := urgency != protocol.UrgencyIdle && t.top.hasRunningCall() && env.Clock.GetNow().Sub(t.timestamp) >= stallDelay
-		if isBlocking && env.Revocations.GetSingleCount() < getRevocationLimit(len(env.Topology.Groups)) {
+		if counts, limits := getRevocationUsage(env, t.id.Coordinator); isBlocking && counts.Singles < limits.Singles {
 			env.Revocations.Add(revocation.Revocation{Transaction: t.id, Expiry: t.quiesce})
 			t.abandonCalls()
 		}
 	}
-}
-
-// getRevocationLimit falls as the cluster grows, because a node sends each revocation on all its links.
-func getRevocationLimit(groupCount int) int {
-	const fullLimitGroupCount = 80
-	return min(maxRevocations, max(maxRevocations*fullLimitGroupCount/groupCount, 1))
 }
 
 // releaseUnannounced is the shortcut of rule F5: while phase 1 stalls, it releases the finished

@@ -10,12 +10,14 @@
 package activity
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/clustertime"
+	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -39,6 +41,8 @@ type Config struct {
 	Procedures map[string]Procedure
 	// Tracer may be nil.
 	Tracer Tracer
+	// ReportRefusal may be nil.
+	ReportRefusal protocol.RefusalReporter
 }
 
 // Runtime has the activities of one executor.
@@ -49,10 +53,14 @@ type Runtime struct {
 	scheduler  Scheduler
 	procedures map[string]Procedure
 	tracer     Tracer
+	callers    callerCache
 	// logTimes has, for each error code, the earliest time of the next logged abort. Index 0 is for slow commits.
 	logTimes [len(protocol.Counters{}.AbortsByCode)]time.Duration
 
 	clusterTime *clustertime.Reader
+	poller      counterPoller
+	// readIndexSentAt is the latest local time at which a call was sent whose reply observeReadIndex has recorded.
+	readIndexSentAt time.Duration
 
 	effectQueue
 	activities activityIndex
@@ -85,15 +93,21 @@ type Runtime struct {
 	rootMemoryPool container.Pool[rootMemory]
 	creditWaitPool container.Pool[creditWait]
 
-	scarceCounters []scarceCounter
+	scarceCounters []*scarceCounter
+	unsentProbes   map[probeTarget]*probe
 	remoteCount    int
 }
 
 // NewRuntime returns a runtime with no activity.
 func NewRuntime(config Config) *Runtime {
 	r := &Runtime{env: config.Environment, mutex: taskMutex{executor: config.Mutex, scheduler: config.Scheduler}, wake: config.Wake,
-		scheduler: config.Scheduler, procedures: config.Procedures, tracer: config.Tracer,
+		scheduler: config.Scheduler, tracer: config.Tracer,
+		callers:    callerCache{reportRefusal: config.ReportRefusal},
 		activities: activityIndex{indexed: map[protocol.ActivityID]*Activity{}}, bodyCounts: make([][]termCount, len(config.Environment.Topology.Groups)+1)}
+	r.poller.runtime = r
+	r.procedures = map[string]Procedure{countercopy.ProcedureName: answerPoll}
+	maps.Copy(r.procedures, config.Procedures)
+	r.unsentProbes = map[probeTarget]*probe{}
 	r.clusterTime = clustertime.NewReader(r.env, config.ExecutorIndex)
 	r.snapshotSequence = ident.NewSnapshotSequence(config.ExecutorIndex, r.env.Random.Uint64())
 	return r
@@ -159,6 +173,7 @@ func (r *Runtime) Reset(cause *txerror.Error) {
 	}
 	r.clusterTime.FailReads(cause)
 	r.FinishStep()
+	r.poller.dropCopies()
 	r.failReleaseWaiters(cause)
 	r.failRenewals(cause)
 }

@@ -7,111 +7,174 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
-	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
 	// maxScarceCounters bounds the reports that a runtime keeps, and so the cost of a fan-out.
 	maxScarceCounters = 64
 	// scarcityEpochCount is the number of epochs for which a report is valid.
-	scarcityEpochCount = 16
-	// maxScarceCount bounds tree.scarceCount.
-	maxScarceCount = 4
+	scarcityEpochCount = 4
+	// maxRank bounds tree.rank, except in a probe.
+	maxRank = 3
 )
 
-// scarceCounter is a counter that ranks transactions until the local time expiry.
+// counterID identifies a counter in the cluster.
+type counterID struct {
+	shard ident.GroupID
+	key   protocol.Key
+}
+
+// scarceCounter is the last protocol.ScarceCounter of a counter, which is valid until the local time expiry.
 type scarceCounter struct {
-	shard  ident.GroupID
-	key    protocol.Key
-	expiry time.Duration
+	counterID
+	contenderRatio  float32
+	defersIncreases bool
+	expiry          time.Duration
+	// batchCount counts the recent batches that need the counter, and soleCount those that need no other scarce one.
+	batchCount, soleCount float32
 }
 
-// HandleCounterWait records a scarce counter. It aborts a one-shot transaction that needs one and waits for another counter
-// that its rank omits, before it gets the former and blocks all its waiters. The rank of the retry includes both.
-func (r *Runtime) HandleCounterWait(message *protocol.CounterWait) {
-	if message.IsScarce {
-		r.env.Gate.ReportScarceCounter(message.Shard)
-		r.addScarceCounter(message)
-		return
-	}
-	t := r.findRoot(message.Transaction)
-	if t == nil || t.state != rootRunning || t.session != nil || t.scarceCount == 0 || t.flags&protocol.CallRequiredFailed != 0 {
-		return
-	}
-	if r.findScarceCounter(message) < 0 {
-		r.addScarceCounter(message)
-		r.env.Counters.Preemptions++
-		t.fenceTree(txerror.New(txerror.Conflict, "transaction %s needs a scarce counter, and waited for record %q", t.id, message.Key.Name))
-	}
-}
-
-func (r *Runtime) findScarceCounter(message *protocol.CounterWait) (index int) {
-	return slices.IndexFunc(r.scarceCounters, func(c scarceCounter) bool { return c.shard == message.Shard && c.key == message.Key })
-}
-
-// addScarceCounter keeps Runtime.scarceCounters in order of expiry.
-func (r *Runtime) addScarceCounter(message *protocol.CounterWait) {
-	counters := r.scarceCounters
-	if index := r.findScarceCounter(message); index >= 0 {
-		counters = slices.Delete(counters, index, index+1)
+// HandleScarceCounter keeps Runtime.scarceCounters in order of expiry.
+func (r *Runtime) HandleScarceCounter(message *protocol.ScarceCounter) {
+	counters, counter := r.scarceCounters, &scarceCounter{counterID: counterID{shard: message.Shard, key: message.Key}}
+	if index := slices.IndexFunc(counters, func(c *scarceCounter) bool { return c.counterID == counter.counterID }); index >= 0 {
+		counter, counters = counters[index], slices.Concat(counters[:index], counters[index+1:])
 	}
 	if len(counters) == maxScarceCounters {
 		counters = counters[1:]
 	}
-	expiry := r.env.Clock.GetElapsed() + scarcityEpochCount*r.env.Settings.GetEpochPeriod()
-	r.scarceCounters = append(counters, scarceCounter{shard: message.Shard, key: message.Key, expiry: expiry})
+	const retainedShare = 0.75
+	counter.batchCount, counter.soleCount = retainedShare*counter.batchCount, retainedShare*counter.soleCount
+	counter.contenderRatio, counter.defersIncreases = message.ContenderRatio, message.DefersIncreases
+	counter.expiry = r.env.Clock.GetElapsed() + scarcityEpochCount*r.env.Settings.GetEpochs().Period
+	r.scarceCounters = append(counters, counter)
 }
 
-// rankByScarcity lowers the priority of a root whose calls need several scarce counters. It would hold one while it
-// waits for another, and so delay all waiters of the first.
-func (t *tree) rankByScarcity(calls []Call) {
+// scarceDecrease is the first required decrease of a scarce counter in a batch.
+type scarceDecrease struct {
+	counter              *scarceCounter
+	operation            protocol.Operation
+	callIndex, stepIndex int
+	// isCounted reports that a probe has included the decrease in its protocol.Demand, and hasStock that one has found stock for it.
+	isCounted, hasStock bool
+}
+
+// findScarceDecreases returns nil unless t is a root that has needed no scarce counter so far.
+func (t *tree) findScarceDecreases(calls []Call) (decreases []scarceDecrease) {
 	r := t.runtime
 	for len(r.scarceCounters) > 0 && r.scarceCounters[0].expiry <= r.env.Clock.GetElapsed() {
 		r.scarceCounters = r.scarceCounters[1:]
 	}
-	if len(r.scarceCounters) == 0 || t.root == nil || t.isSnapshot() || t.scarceCount > 0 {
-		return
+	if t.root == nil || t.isSnapshot() || t.needsScarceCounter {
+		return nil
 	}
-	scarceCount := 0
 	for _, counter := range r.scarceCounters {
-		for index := range calls {
-			if calls[index].Shard == counter.shard && hasRequiredDecrease(&calls[index], counter.key) {
-				scarceCount++
-				break
+		if decrease, exists := counter.findDecrease(calls); exists {
+			decreases = append(decreases, decrease)
+		}
+	}
+	return decreases
+}
+
+func (c *scarceCounter) findDecrease(calls []Call) (_ scarceDecrease, exists bool) {
+	for callIndex := range calls {
+		if calls[callIndex].Shard != c.shard {
+			continue
+		}
+		for stepIndex, operation := range iterateOperations(&calls[callIndex]) {
+			if operation.IsRequiredDecrease() && operation.Key == c.key {
+				return scarceDecrease{counter: c, operation: operation, callIndex: callIndex, stepIndex: stepIndex}, true
 			}
 		}
 	}
-	if scarceCount > 0 && t.root.isRetry {
-		// With its age alone, a preempted holder would get the counter again, and block its waiters again.
-		scarceCount++
-	}
-	t.scarceCount = uint8(min(scarceCount, maxScarceCount))
+	return scarceDecrease{}, false
 }
 
-func hasRequiredDecrease(call *Call, key protocol.Key) bool {
-	r := wire.Reader{Data: call.Arguments}
-	for (call.IsOperation || call.IsSequence) && r.HasMore() && r.Data[0] != protocol.FallbackMarker {
-		operation := protocol.GetOperation(&r)
-		if operation.IsRequired && operation.Delta < 0 && operation.Key == key {
-			return true
+// hasDeferredIncrease reports whether call increases a counter that admits increases only during intakes.
+func (r *Runtime) hasDeferredIncrease(call *Call) bool {
+	for _, counter := range r.scarceCounters {
+		if counter.shard != call.Shard || !counter.defersIncreases {
+			continue
+		}
+		for _, operation := range iterateOperations(call) {
+			if operation.Kind == protocol.OperationAdd && operation.Delta > 0 && operation.Key == counter.key {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// getLockAge returns the age by which shards order the transaction's waits. Each further scarce counter adds two epochs.
-func (t *tree) getLockAge() clock.Timestamp {
-	if t.scarceCount <= 1 {
-		return t.age
+// rankByScarcity lowers the priority of a root whose calls need several scarce counters. It would hold one while it
+// waits for another, and so delay all waiters of the first.
+func (t *tree) rankByScarcity(decreases []scarceDecrease) {
+	if len(decreases) == 0 {
+		return
 	}
-	return t.age.Add(2 * time.Duration(t.scarceCount-1) * t.runtime.env.Settings.GetEpochPeriod())
+	t.needsScarceCounter = true
+	switch {
+	case t.root.isRetry:
+		// With its age alone, a preempted holder would get the counter again, and block its waiters again.
+		t.rank = uint8(min(len(decreases), maxRank))
+	case !t.findsBothCountersSupplied(decreases):
+		t.rank = uint8(min(len(decreases)-1, maxRank))
+	}
 }
 
-// getCallDelay returns protocol.Call.Delay for a call that is transmitted now. It is 0 while no scarce counter is known.
+// findsBothCountersSupplied reports whether decreases are two, and arrive early in an intake. Neither then waits long for
+// the other, so the batch gets its turn by age.
+func (t *tree) findsBothCountersSupplied(decreases []scarceDecrease) bool {
+	return len(decreases) == 2 && t.getArrivalPhase() < t.runtime.env.Settings.GetEpochs().GetIntake()*2/3
+}
+
+// getArrivalPhase returns the time from the start of an epoch to the arrival of a call that is sent a round from now.
+func (t *tree) getArrivalPhase() time.Duration {
+	epochs := t.runtime.env.Settings.GetEpochs()
+	arrival := t.runtime.env.Clock.GetNow().Add(epochs.GetRound())
+	return arrival.Sub(epochs.GetStart(arrival))
+}
+
+// drawContention decides whether the root of decreases contends for them. It prefers one that arrives while the counters have
+// supply. All counters get the same draw, so they select the same transactions.
+func (t *tree) drawContention(decreases []scarceDecrease) (isContender bool) {
+	env := t.runtime.env
+	epochs := env.Settings.GetEpochs()
+	supplyDuration := epochs.GetIntake() + epochs.GetRound()
+	supplyShare := float32(supplyDuration) / float32(epochs.Period)
+	draw := float32(env.Random.Uint64()>>40) / (1 << 24)
+	ticket := float32(supplyShare * draw)
+	if t.getArrivalPhase() >= supplyDuration {
+		ticket = supplyShare + float32((1-supplyShare)*draw)
+	}
+	isContender = true
+	for _, decrease := range decreases {
+		counter := decrease.counter
+		ratio := counter.contenderRatio
+		counter.batchCount++
+		if len(decreases) == 1 {
+			// These alone must suffice, because they take what the others release.
+			counter.soleCount++
+			ratio *= counter.batchCount / counter.soleCount
+		}
+		isContender = isContender && ticket < ratio
+	}
+	return isContender
+}
+
+// getLockAge returns the age by which shards order the transaction's waits.
+func (t *tree) getLockAge() clock.Timestamp {
+	if t.rank == 0 {
+		return t.age
+	}
+	return t.age.Add(time.Duration(t.rank) * t.runtime.env.Settings.GetEpochs().Period)
+}
+
+// getCallDelay returns protocol.Call.Delay for a call that is transmitted now. It is 0 where the age alone selects the epoch.
 func (t *tree) getCallDelay() time.Duration {
-	if len(t.runtime.scarceCounters) == 0 || t.isSnapshot() {
+	env := t.runtime.env
+	delay := env.Clock.GetNow().Sub(t.getLockAge())
+	if t.isSnapshot() || delay <= env.Settings.GetEpochs().GetRound() {
 		return 0
 	}
-	return max(t.runtime.env.Clock.GetNow().Sub(t.getLockAge()), 0).Truncate(time.Millisecond)
+	return delay.Truncate(time.Millisecond)
 }

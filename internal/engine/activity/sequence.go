@@ -18,8 +18,8 @@ func (t *tree) runSequence() {
 		t.top.payload = r.Data
 		// The record would otherwise keep the whole frame in memory.
 		access.Operation.Value.Bytes = bytes.Clone(access.Operation.Value.Bytes)
-		if t.residency.IsRemote() {
-			t.callOperation(access.Operation)
+		if t.registration.IsRemote() {
+			t.callOperation(t.shard, access.Operation)
 			return
 		}
 		isFinished := t.top.tryAccess(access)
@@ -42,6 +42,10 @@ func (t *tree) resumeSequence(access *lock.Access) {
 // finishSequenceStep records the result of access, and ends the body unless another operation follows.
 func (t *tree) finishSequenceStep(access *lock.Access) (hasNext bool) {
 	a := &t.top
+	if isMoved(access) {
+		t.forwardOperation(access.Operation)
+		return false
+	}
 	if !protocol.IsStepResult(&access.Operation, access.Err) {
 		a.handleReturn(nil, access.Err)
 		return false

@@ -23,6 +23,9 @@ type participant struct {
 	isCallee bool
 	// isExpected reports that the reply of a slow call may bring the shard into the view of an interactive root.
 	isExpected bool
+	// isSplitTarget reports that a split has moved locks of a root's transaction to the shard. needsRevote reports that
+	// a split may move locks for which the shard has voted, and isAskedToVote that the root has sent its prepare.
+	isSplitTarget, needsRevote, isAskedToVote bool
 	// The shard is in the tree's view for good if isInFinalView, and otherwise while alternativeCount unsettled
 	// alternatives have used it.
 	isInFinalView    bool
@@ -65,7 +68,7 @@ type tree struct {
 	creditState
 
 	// The remaining fields are for a called activity.
-	residency      shard.Residency
+	registration   shard.ActivityRegistration
 	procedureBytes []byte
 	release        clock.Timestamp
 	// busyTime becomes the time from the call's arrival to its end, without the time for which its task
@@ -111,8 +114,9 @@ type replyState struct {
 	flags protocol.CallFlags
 	// initialFlags never change, so user code reads them without the mutex.
 	initialFlags protocol.CallFlags
-	// scarceCount is the number of scarce counters that a fan-out of a root needs. A retry adds 1 to any.
-	scarceCount uint8
+	// rank is the number of epochs by which a root with needsScarceCounter counts as younger.
+	rank               uint8
+	needsScarceCounter bool
 }
 
 func (t *tree) isSnapshot() bool { return t.initialFlags&protocol.CallSnapshot != 0 }
@@ -147,7 +151,7 @@ func (t *tree) checkFence() bool {
 		t.fenceTree(appendWait(t.describeExpiry(now), t.top.describeWait()))
 	case env.Revocations.CoversActivity(t.top.getID()):
 		t.fenceTree(txerror.New(txerror.Aborted, "activity %s is revoked", t.top.getID()))
-	case t.root == nil && !t.residency.HasLease():
+	case t.root == nil && !t.registration.HasLease():
 		t.fenceTree(txerror.New(txerror.Unavailable, "the lease of shard %s has ended", env.Topology.GetGroup(t.shard).Name))
 	default:
 		return true
@@ -226,7 +230,7 @@ func (t *tree) addFacts(facts ...nesting.Fact) {
 		}
 	}
 	if t.root == nil {
-		t.residency.Learn(facts...)
+		t.registration.Learn(facts...)
 	}
 }
 
@@ -262,7 +266,7 @@ func (t *tree) waitDurable(waiter shard.DurableWaiter) {
 	if t.root != nil {
 		waiter.HandleDurable()
 	} else {
-		t.residency.WaitDurable(waiter)
+		t.registration.WaitDurable(waiter)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -24,7 +25,7 @@ func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *
 	t := a.tree
 	t.runtime.mutex.Lock()
 	defer t.runtime.unlockEngine()
-	if t.residency.IsRemote() {
+	if t.registration.IsRemote() {
 		t.fenceTree(t.newHandoverError())
 	}
 	if err := a.checkFence(); err != nil {
@@ -33,15 +34,39 @@ func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *
 	if t.root != nil || !t.isSnapshot() {
 		return txerror.New(txerror.InvalidArgument, "activity %s is not a call in a snapshot transaction", a.getID())
 	}
-	return step(t.residency.GetLeader())
+	return step(t.registration.GetLeader())
 }
 
 // PinView keeps the hosting shard's records of prefix, at the timestamp of a's snapshot transaction,
-// until CloseView or until no RenewView has come for idleTimeout, which is raised to one deadline.
-func (a *Activity) PinView(token uint64, prefix protocol.Prefix, idleTimeout time.Duration) error {
+// until CloseView or until no RenewView has come for idleTimeout, which is raised to one deadline. epoch is that
+// of the ownership which the caller expects, or protocol.AnyEpoch.
+func (a *Activity) PinView(token uint64, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration) error {
+	return a.runPin(func(leader *shard.Leader) (*shard.Pin, *txerror.Error) {
+		return leader.BeginPin(protocol.ViewID{Token: token, Timestamp: a.tree.age}, prefix, epoch, idleTimeout, a.tree.getWriters())
+	})
+}
+
+// PinChanges is PinView for the records that may have changed after the timestamp since. It returns the view.
+func (a *Activity) PinChanges(token, epoch uint64, since clock.Timestamp, idleTimeout time.Duration) (*shard.View, error) {
+	id := protocol.ViewID{Token: token, Timestamp: a.tree.age}
+	err := a.runPin(func(leader *shard.Leader) (*shard.Pin, *txerror.Error) {
+		return leader.BeginChangePin(id, epoch, since, idleTimeout, a.tree.getWriters())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a.RenewView(id)
+}
+
+// CheckBackupSource is shard.Leader.CheckBackupSource for the hosting shard.
+func (a *Activity) CheckBackupSource() error {
+	return toError(a.runAtLeader((*shard.Leader).CheckBackupSource))
+}
+
+func (a *Activity) runPin(beginPin func(*shard.Leader) (*shard.Pin, *txerror.Error)) error {
 	var pin *shard.Pin
 	err := a.runAtLeader(func(leader *shard.Leader) (err *txerror.Error) {
-		pin, err = leader.BeginPin(protocol.ViewID{Token: token, Timestamp: a.tree.age}, prefix, idleTimeout, a.tree.getWriters())
+		pin, err = beginPin(leader)
 		return err
 	})
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package admission limits the work that an executor starts to what its destinations can complete (docs/flow-control.md).
+// Package admission limits the work that an executor starts to what its destinations can complete (docs/internals/flow-control.md).
 //
 // Each group that the executor calls has a window of unacknowledged calls. The windows are end to end, so they cover the
 // destination's processors and log, and every link and relay on the way. Calls that start together get credit at all their
@@ -122,13 +122,6 @@ func (g *Gate) ChargeCall(group ident.GroupID, node ident.NodeID, byteCount int)
 // ReportUnsentCall follows the admission of a call that waits for a leader.
 func (g *Gate) ReportUnsentCall() { g.hasFullWindow, g.unsentUntil = true, g.now+idleTimeout/2 }
 
-// ReportScarceCounter follows a report of group that it has a scarce counter.
-func (g *Gate) ReportScarceCounter(group ident.GroupID) {
-	if w := g.findWindow(group); w != nil {
-		w.scarceUntil = g.now + idleTimeout
-	}
-}
-
 // HasFullWindow is IsLimiting for a single message, and changes at once.
 func (g *Gate) HasFullWindow() bool { return g.hasFullWindow }
 
@@ -193,7 +186,7 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 func (g *Gate) GetState() (limit int, delay time.Duration) {
 	limit = int(g.getBurst())
 	for w := range g.active.Iterate() {
-		if current := int(w.getLimit(0, 0)); current < limit || w == g.active.GetFront() {
+		if current := int(w.getLimit(0)); current < limit || w == g.active.GetFront() {
 			limit = current
 		}
 		delay = max(delay, w.getDelay(g.now))

@@ -138,8 +138,7 @@ func TestQueueRefusesScarceWaitersAlone(t *testing.T) {
 		t.Fatalf("admitted %d of 2000 waiters without a queue", len(g.admitted))
 	}
 	g.admitted = nil
-	g.ReportScarceCounter(1)
-	runCalls(roundTrip+targetDelay+10*time.Millisecond, baselinePeriod)
+	runCalls(roundTrip+congestedDelay/2, baselinePeriod)
 	ordinary := slices.DeleteFunc(g.admitted, func(w *Waiter) bool { return w.IsScarce })
 	if len(ordinary) != 3000 || len(g.refusals) < 1000 {
 		t.Errorf("admitted %d of 3000 ordinary waiters and refused %d, expected at least 1000", len(ordinary), len(g.refusals))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
-	"github.com/galloway-freight/fencetx/internal/engine/pairtimer"
+	"github.com/galloway-freight/fencetx/internal/network/pairtimer"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -53,9 +53,6 @@ type window struct {
 	// isScarceDraining reports that the queue empties by holding back only those waiters.
 	isScarceDraining bool
 	isRelayed        bool
-	// Until scarceUntil the group has a scarce counter. scarceWeight is penaltyWeight for those waiters.
-	scarceUntil  time.Duration
-	scarceWeight Priority
 }
 
 func (w *window) getTimers() *pairtimer.Timers { return pairtimer.GetTimers(w.isRelayed) }
@@ -67,23 +64,19 @@ func (w *window) changeNode(node ident.NodeID) {
 	w.estimator.forgetPath()
 }
 
-// getLimit scales a negative priority by weight.
-func (w *window) getLimit(priority, weight Priority) float64 {
+// getLimit scales a negative priority by penaltyWeight.
+func (w *window) getLimit(priority Priority) float64 {
 	if priority < 0 {
-		priority = max(priority, minPriority) * weight
+		priority = max(priority, minPriority) * w.penaltyWeight
 	}
 	return max(w.baseLimit+float64(w.limitSlope*float64(priority)), 1)
 }
 
 func (w *window) hasCredit(waiter *Waiter, unsentCount int) bool {
-	weight := w.penaltyWeight
-	if waiter.IsScarce {
-		if w.isScarceDraining {
-			return false
-		}
-		weight = w.scarceWeight
+	if waiter.IsScarce && w.isScarceDraining {
+		return false
 	}
-	return float64(int(w.sent-w.acknowledged)+unsentCount) < w.getLimit(waiter.Priority, weight)
+	return float64(int(w.sent-w.acknowledged)+unsentCount) < w.getLimit(waiter.Priority)
 }
 
 func (w *window) isFull() bool { return w.sent-w.acknowledged >= w.lowestLimit }
@@ -119,12 +112,7 @@ func (w *window) updateLimits(now time.Duration, burst float64, isDraining bool)
 		w.baseLimit = rate*roundTrip.Seconds() - w.limitSlope
 	}
 	w.penaltyWeight = Priority(getFraction(delay, targetDelay, congestedDelay/2))
-	w.scarceWeight = w.penaltyWeight
-	if now < w.scarceUntil {
-		// A rejection waits for several rounds through this queue.
-		w.scarceWeight = Priority(getFraction(delay, noiseDelay, targetDelay))
-	}
-	w.lowestLimit = uint32(w.getLimit(minPriority, w.scarceWeight))
+	w.lowestLimit = uint32(w.getLimit(minPriority))
 	if w.isScarceDraining {
 		w.lowestLimit = 0
 	}

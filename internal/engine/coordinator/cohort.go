@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -9,9 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
-
-// roundTimeout is how long a round may stay unacknowledged before the shard's group is probed.
-const roundTimeout = 250 * time.Millisecond
 
 // cohort is the long transactions that hold locks at one shard. One round extends them all (rule F8).
 type cohort struct {
@@ -89,13 +87,15 @@ func (c *cohort) sendDueRound(now time.Duration, isRoundDue bool) {
 	if c.unsent != nil || c.joining.GetLength()+c.members.GetLength()+len(c.leaves) == 0 {
 		return
 	}
-	routes, shard := c.stream.leader.env.Routes, c.stream.shard
+	env, shard := c.stream.leader.env, c.stream.shard
 	if c.ackedRound == c.round {
 		c.unackedSince = now
-	} else if now-c.unackedSince > roundTimeout {
-		routes.Probe(shard)
+	} else if now-c.unackedSince > env.GetPairTimers(c.node).RoundTimeout {
+		env.Routes.Probe(shard)
+		// Hop batches may have lost the round or its acknowledgement, and a full round does not use them.
+		c.needsFull = c.needsFull || isRoundDue && env.Links.IsRelayed(c.node)
 	}
-	if leader := routes.GetLeader(shard); leader != c.node {
+	if leader := env.Routes.GetLeader(shard); leader != c.node {
 		c.node, c.needsFull = leader, true
 	}
 	// An urgent round waits for the previous one, so that a silent shard is not flooded.
@@ -159,6 +159,10 @@ func (c *cohort) sendRound() {
 	c.stream.leader.env.Links.Send(c.node, message)
 }
 
+func (l *Leader) namesUnknownTarget(member protocol.MemberCallees) bool {
+	return slices.ContainsFunc(member.SplitTargets, func(id ident.GroupID) bool { return !l.env.Topology.HasShard(id) })
+}
+
 // HandleExtendAck records the release time that a shard has logged.
 func (l *Leader) HandleExtendAck(ack *protocol.ExtendAck) {
 	c := &l.getStream(ack.Shard).cohort
@@ -169,10 +173,17 @@ func (l *Leader) HandleExtendAck(ack *protocol.ExtendAck) {
 		c.needsFull = c.needsFull || ack.Round > c.fullRound
 		return
 	}
+	if slices.ContainsFunc(ack.Callees, l.namesUnknownTarget) {
+		// The root cannot enrol there yet, and must not count the release time without it.
+		return
+	}
 	// The callees come first: the release time counts only together with theirs.
 	for _, member := range ack.Callees {
 		if entry := l.entries[member.Sequence]; entry != nil {
 			entry.root.HandleCallees(ack.Shard, member.Shards)
+			for _, target := range member.SplitTargets {
+				entry.root.HandleSplitTarget(target)
+			}
 		}
 	}
 	c.ackedRound, c.ackedRelease, c.unackedSince = ack.Round, ack.Release, l.env.Clock.GetElapsed()

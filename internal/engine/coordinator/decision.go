@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -48,9 +49,10 @@ func readDecision(kind byte, r *wire.Reader) protocol.Commit {
 	return commit
 }
 
-// selectForShard returns commit without the content that concerns only another shard.
-func selectForShard(commit protocol.Commit, shard ident.GroupID) protocol.Commit {
-	if commit.Replacement != nil && commit.Replacement.Shard != shard {
+// selectForShard returns commit without the content that concerns only another shard. A split may have moved the record
+// of a replacement, also to a shard that layout lacks.
+func selectForShard(layout *topology.Topology, commit protocol.Commit, shard ident.GroupID) protocol.Commit {
+	if commit.Replacement != nil && layout.HasGroup(shard) && !layout.IsSplitFrom(shard, commit.Replacement.Shard) {
 		commit.Replacement = nil
 	}
 	return commit

@@ -26,6 +26,7 @@ func (l *Leader) HandleLastCommitQuery(from ident.NodeID, query *protocol.LastCo
 		return
 	}
 	message := protocol.LastCommit{Coordinator: query.Coordinator, Round: query.Round, Timestamp: lastCommit, Origin: query.Origin}
+	message.Batching = query.GetRouting().Batching
 	l.SendAfterReadIndex(from, &message)
 }
 

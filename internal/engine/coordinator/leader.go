@@ -34,12 +34,14 @@ type Root interface {
 	// HandleSuspension is HandleStepDown for a one-shot root, or one with a proposed decision, in a term that may
 	// continue. No revocation may follow, so the root must quiesce its calls before it ends.
 	HandleSuspension(cause *txerror.Error)
-	// HandleQuestion reports that a shard has asked about the transaction.
-	HandleQuestion(urgency protocol.Urgency)
+	// HandleLockInquiry reports that a shard has asked about the transaction.
+	HandleLockInquiry(urgency protocol.Urgency)
 	// HandleFloorRaise asks to abort the transaction unless it is committing (rule N6).
 	HandleFloorRaise()
 	// HandleCallees reports the shards that the tracked activities at caller still need. It does not keep callees.
 	HandleCallees(caller ident.GroupID, callees []ident.GroupID)
+	// HandleSplitTarget reports that a split has moved locks of the transaction to target (rule S4).
+	HandleSplitTarget(target ident.GroupID)
 	// GetFailures returns the failed activities that the root knows.
 	GetFailures() []nesting.Fact
 	// GetEvents returns the encoded events that commit with the transaction.
@@ -105,7 +107,10 @@ type Leader struct {
 	// streams is indexed by shard, and streamList has its non-nil elements.
 	streams, streamList []*stream
 	// dirty has the streams with something to send, and unclosed those that wait for an entry.
-	dirty, unclosed               container.List[*stream]
+	dirty, unclosed container.List[*stream]
+	// recent has the streams to relayed shards that were used within closingPeriod. hasNewEntry makes them due.
+	recent                        container.List[*stream]
+	hasNewEntry                   bool
 	inspectionTicker, roundTicker timer.Ticker
 	unsentRounds                  container.Queue[*cohort]
 	promptThrottle                timer.Throttle
@@ -222,7 +227,8 @@ func (l *Leader) FindRoot(id ident.TransactionID) Root {
 // Commit proposes a decision, whose timestamp the caller has just taken from Clock.Tick. writers are
 // the prepared shards. retained is nil except in an interactive transaction. replacement may be nil.
 func (l *Leader) Commit(entry *Entry, timestamp clock.Timestamp, writers []ident.GroupID, retained *Retained, replacement *protocol.Replacement) {
-	invariant.Check(replacement == nil || slices.Contains(writers, replacement.Shard), "the shard of a replacement has voted")
+	hasRecord := func(shard ident.GroupID) bool { return l.env.Topology.IsSplitFrom(shard, replacement.Shard) }
+	invariant.Check(replacement == nil || slices.ContainsFunc(writers, hasRecord), "the shard of a replacement has voted")
 	invariant.Check(!l.isSuspended, "a suspended term defers its decisions (rule N8)")
 	invariant.Check(timestamp > l.promised, "a decision is above every promised timestamp (rule F9)")
 	commit := protocol.Commit{Term: l.term, Sequence: entry.ID.Sequence, Timestamp: timestamp, Failures: entry.root.GetFailures()}
@@ -266,6 +272,7 @@ func (l *Leader) End(entry *Entry) {
 
 func (l *Leader) handleApplied() {
 	l.batcher.CountApplied()
+	l.hasNewEntry = true
 	l.finishInterim()
 	for l.proposals.GetLength() > 0 && l.batcher.IsApplied(l.proposals.Get(0).batch) {
 		l.proposals.Pop().entry.root.HandleCommit()
@@ -273,7 +280,7 @@ func (l *Leader) handleApplied() {
 	l.sendConfirmedAnswers()
 	l.sendConfirmedResponses()
 	for l.unclosed.GetLength() > 0 {
-		l.unclosed.PopFront().markDirty()
+		l.unclosed.PopFront().requestRepair()
 	}
 }
 
@@ -327,6 +334,10 @@ func (l *Leader) Advance() (hasMore bool) {
 func (l *Leader) FlushOutcomes() {
 	if l.HasSteppedDown() {
 		return
+	}
+	if l.hasNewEntry {
+		l.hasNewEntry = false
+		l.sendClosedTimestamps()
 	}
 	for count := l.dirty.GetLength(); count > 0; count-- {
 		l.dirty.PopFront().sendOutcomes()

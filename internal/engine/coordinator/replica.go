@@ -212,7 +212,7 @@ func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	}
 	for shard, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {
-			commit := selectForShard(*queue.Get(index).commit, ident.GroupID(shard))
+			commit := selectForShard(c.env.Topology, *queue.Get(index).commit, ident.GroupID(shard))
 			w.PutByte(getDecisionKind(&commit))
 			putDecision(w, &commit, []ident.GroupID{ident.GroupID(shard)})
 		}
@@ -285,7 +285,7 @@ func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *pro
 			message.Closed, message.Term = message.Commits[len(message.Commits)-1].Timestamp, 0
 			break
 		}
-		commit := selectForShard(*queue.Get(index).commit, shard)
+		commit := selectForShard(c.env.Topology, *queue.Get(index).commit, shard)
 		byteCount += nesting.GetMaxEncodedBytes(commit.Failures)
 		if commit.Replacement != nil {
 			byteCount += len(commit.Replacement.Key.Name) + len(commit.Replacement.Value)
@@ -302,5 +302,6 @@ func (c *Replica) HandleInquiry(from ident.NodeID, inquiry *protocol.Inquiry) {
 		c.leader.handleInquiry(inquiry)
 	} else {
 		c.env.Links.Send(from, c.buildOutcomes(inquiry.Shard, inquiry.Closed))
+		c.env.Links.AttachMarks(from, c.group)
 	}
 }

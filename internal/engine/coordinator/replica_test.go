@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"

@@ -11,6 +11,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
+// closingPeriod is how long after its last use the stream to a relayed shard gets the closed timestamp of each entry.
+const closingPeriod = time.Second
+
 // stream is the leader's state for one shard. Nothing is resent unasked: a later message shows the
 // shard a gap, and it asks for what it lacks.
 type stream struct {
@@ -20,11 +23,15 @@ type stream struct {
 	sentThrough clock.Timestamp
 	acked       clock.Timestamp
 	// progressAt is the local time at which the shard last had nothing to acknowledge, or did so.
-	progressAt              time.Duration
-	promptTicker            timer.Ticker
-	releases                []uint64
-	cohort                  cohort
-	dirtyLink, unclosedLink container.Link[*stream]
+	progressAt   time.Duration
+	promptTicker timer.Ticker
+	releases     []uint64
+	cohort       cohort
+	// usedAt is the local time of the last sendOutcomes.
+	usedAt time.Duration
+	// isRepairing reports that the next message answers an inquiry or prompts the shard, so hop batches may have failed.
+	isRepairing                         bool
+	dirtyLink, unclosedLink, recentLink container.Link[*stream]
 }
 
 func (l *Leader) getStream(shard ident.GroupID) *stream {
@@ -71,7 +78,38 @@ func (s *stream) sendOutcomes() {
 	} else {
 		message.Releases, s.releases = s.releases, s.releases[:0]
 	}
-	s.leader.env.SendToLeader(s.shard, message)
+	if !s.isRepairing {
+		message.Batching = protocol.BatchingPreferred
+	}
+	env := s.leader.env
+	leader := env.Routes.GetLeader(s.shard)
+	env.Links.Send(leader, message)
+	s.isRepairing = s.isRepairing && message.Term == 0
+	if env.Links.IsRelayed(leader) {
+		s.usedAt = env.Clock.GetElapsed()
+		s.leader.recent.PushBack(&s.recentLink, s)
+	}
+}
+
+// sendClosedTimestamps sends an Outcomes without commits on each recent stream that is not dirty (rule N14). A sparse stream
+// would otherwise keep snapshots waiting for its next commit, and hide a lost element for as long.
+func (l *Leader) sendClosedTimestamps() {
+	now := l.env.Clock.GetElapsed()
+	for s := range l.recent.Iterate() {
+		switch {
+		case now-s.usedAt > closingPeriod:
+			s.recentLink.Remove()
+		case !s.dirtyLink.IsLinked():
+			closing := l.replica.buildOutcomes(s.shard, s.sentThrough)
+			closing.Batching = protocol.BatchingOnly
+			l.env.SendToLeader(s.shard, closing)
+		}
+	}
+}
+
+func (s *stream) requestRepair() {
+	s.isRepairing = true
+	s.markDirty()
 }
 
 func (s *stream) sendDueOutcomes(now time.Duration) {
@@ -80,10 +118,10 @@ func (s *stream) sendDueOutcomes(now time.Duration) {
 		return
 	}
 	env := s.leader.env
-	ackTimeout := env.GetPairTimers(env.Routes.GetLeader(s.shard)).AckTimeout
+	ackTimeout := env.GetLeaderTimers(s.shard).AckTimeout
 	if now-s.progressAt > ackTimeout && s.leader.promptThrottle.Fire(&s.promptTicker, now, ackTimeout/2) {
 		env.Routes.Probe(s.shard)
-		s.markDirty()
+		s.requestRepair()
 	}
 }
 
@@ -107,8 +145,10 @@ func (l *Leader) handleInquiry(inquiry *protocol.Inquiry) {
 		if question.Term != l.term {
 			continue
 		}
-		if entry := l.entries[question.Sequence]; entry != nil {
-			entry.root.HandleQuestion(question.Urgency)
+		if entry := l.entries[question.Sequence]; entry != nil && question.Urgency == protocol.UrgencyMoved {
+			entry.root.HandleSplitTarget(inquiry.Shard)
+		} else if entry != nil {
+			entry.root.HandleLockInquiry(question.Urgency)
 			if question.Urgency == protocol.UrgencyFloor {
 				entry.root.HandleFloorRaise()
 			}
@@ -116,7 +156,7 @@ func (l *Leader) handleInquiry(inquiry *protocol.Inquiry) {
 			s.queueRelease(question.Sequence)
 		}
 	}
-	s.markDirty()
+	s.requestRepair()
 	// The shard may need a later closed timestamp than the log has, also while it has questions about other transactions.
 	if l.batcher.IsIdle() {
 		l.batcher.BeginRecord(recordTick)

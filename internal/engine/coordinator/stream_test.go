@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/environment/environmenttest"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 )
 
 func TestRelayedShardIsPromptedLater(t *testing.T) {

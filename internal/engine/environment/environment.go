@@ -9,13 +9,14 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
+	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
-	"github.com/galloway-freight/fencetx/internal/engine/pairtimer"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/pairtimer"
+	"github.com/galloway-freight/fencetx/internal/network/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -35,8 +36,12 @@ type Environment struct {
 	Timers      timer.Wheel
 	Counters    protocol.Counters
 	Logger      *slog.Logger
+	// HasRelays reports that the node reaches another site through relays.
+	HasRelays bool
 	// Indexes never changes, so any goroutine may use it.
 	Indexes index.Set
+	// CounterCopies is shared by all executors. It is nil unless the application declares replicated counters.
+	CounterCopies *countercopy.Store
 	// Random is a cryptographic generator. Its output is unpredictable if its seed is.
 	Random *rand.ChaCha8
 	// Instance distinguishes this life of the cluster from every other. It is 0 until the node has joined.
@@ -53,6 +58,8 @@ type Environment struct {
 	DrainDeadline time.Duration
 	// GetMemoryPressure may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	// RunInBackground runs work, which may read the disk, without the executor's mutex, and then finish with it.
+	RunInBackground func(work, finish func())
 	// Fail stops the node.
 	Fail func(err error)
 	// Accesses finds the hot records of the shards that the node leads.
@@ -68,6 +75,11 @@ func (e *Environment) SendToLeader(group ident.GroupID, message protocol.Message
 // GetPairTimers returns the timers of the periodic messages to peer.
 func (e *Environment) GetPairTimers(peer ident.NodeID) *pairtimer.Timers {
 	return pairtimer.GetTimers(e.Links.IsRelayed(peer))
+}
+
+// GetLeaderTimers is GetPairTimers for the last known leader of group.
+func (e *Environment) GetLeaderTimers(group ident.GroupID) *pairtimer.Timers {
+	return e.GetPairTimers(e.Routes.GetLeader(group))
 }
 
 // HasRole reports whether group exists and has role.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -55,9 +56,9 @@ type reader struct {
 func newReader(merger *Merger, filter *changefeed.Filter, key readerKey) *reader {
 	r := &reader{merger: merger, filter: *filter, readerKey: key, isStartOpen: key.position.Timestamp == 0,
 		hasSource: map[ident.GroupID]bool{}}
-	for _, site := range merger.env.Topology.Sites {
-		if !site.IsAdded {
-			r.addSources(site.Coordinators)
+	for _, group := range merger.env.Topology.Groups {
+		if group.Role == topology.RoleCoordinator && !group.IsAdded {
+			r.addSources([]ident.GroupID{group.ID})
 		}
 	}
 	return r

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
@@ -64,8 +65,7 @@ type Server struct {
 
 // NewServer returns the server of a new leader of group.
 func NewServer(env *environment.Environment, group ident.GroupID, log *Log, batcher *replication.Batcher) *Server {
-	isAdded := env.Topology.Sites[env.Topology.GetGroup(group).Site].IsAdded
-	return &Server{env: env, group: group, isAdded: isAdded, log: log, batcher: batcher}
+	return &Server{env: env, group: group, isAdded: env.Topology.GetGroup(group).IsAdded, log: log, batcher: batcher}
 }
 
 func (s *Server) getName() string { return s.env.Topology.GetGroup(s.group).Name }
@@ -80,8 +80,10 @@ func (s *Server) listAnnounced() []ident.GroupID {
 		return nil
 	}
 	if layout.GetGroup(s.group).Descriptor.Generation > 0 {
-		for _, site := range layout.Sites[len(layout.GetInitial().Sites):] {
-			coordinators = append(coordinators, site.Coordinators...)
+		for _, group := range layout.Groups {
+			if group.Role == topology.RoleCoordinator && group.IsAdded {
+				coordinators = append(coordinators, group.ID)
+			}
 		}
 	}
 	return coordinators

@@ -97,4 +97,6 @@ type Report struct {
 	Gaps       []Gap
 	// Intents must not be changed.
 	Intents []Intent
+	// OwnershipEpoch is that of the shard's applied ownership, or 0 if it cannot be read.
+	OwnershipEpoch uint64
 }

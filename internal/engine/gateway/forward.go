@@ -8,7 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
+	"github.com/galloway-freight/fencetx/internal/network/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -103,14 +103,23 @@ func (f *forward) failRequest() {
 		request.Kind == protocol.RequestRunSnapshot:
 		err = txerror.New(txerror.Unavailable, "the leader of coordinator %s did not answer", name)
 	}
+	// A silent leader is cut off, or has lost its machine. The request has caused neither.
+	if node := f.delivery.Node; node != 0 && !f.isCanceled && !f.isLeaderSilent() {
+		err.Message += protocol.DescribeNodeLoss(f.gateway.env.Topology.GetNode(node).Name)
+	}
 	f.finishRequest(protocol.Response{Err: err, Age: request.Age})
+}
+
+func (f *forward) isLeaderSilent() bool {
+	env := f.gateway.env
+	return env.Clock.GetElapsed()-env.Links.GetLastHeard(f.delivery.Node) > checkInterval
 }
 
 // HandleTimer fails a request whose leader is unknown or silent. The route table probes a leader
 // that owes an answer, so a reachable one is never silent for long.
 func (f *forward) HandleTimer() {
 	env := f.gateway.env
-	if f.isCanceled || f.delivery.Node == 0 || env.Clock.GetElapsed()-env.Links.GetLastHeard(f.delivery.Node) > checkInterval {
+	if f.isCanceled || f.delivery.Node == 0 || f.isLeaderSilent() {
 		f.HandleLoss()
 		return
 	}

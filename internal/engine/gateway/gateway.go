@@ -1,6 +1,6 @@
 // Package gateway takes clients' requests at any node to the node that can execute them.
 //
-// A snapshot transaction runs where it arrives, which also proves its result fresh (rule N1).
+// A snapshot transaction runs where it arrives or, with relays, at a coordinator's leader. That node proves its result fresh (rule N1).
 // Every other request runs at a coordinator's leader, which holds the transaction's deadlines (rule F3).
 // A slow or busy node offloads new transactions of both kinds to its neighbours.
 // A forwarded request whose answer is lost fails with txerror.OutcomeUnknown, unless it can have no lasting effect.

@@ -74,6 +74,29 @@ func (g *Gateway) selectTarget(group ident.GroupID, request *protocol.Request) i
 	return 0
 }
 
+// selectSnapshotHost returns the coordinator whose leader runs a snapshot in place of this node, or 0. With relays only
+// those leaders run snapshots, because each such node exchanges messages with every shard and every coordinator.
+func (g *Gateway) selectSnapshotHost(request *protocol.Request) ident.GroupID {
+	env := g.env
+	if !env.HasRelays || !canOffload(request) {
+		return 0
+	}
+	candidates := env.Topology.Sites[env.Topology.GetNode(env.Self).Site].Coordinators
+	if slices.ContainsFunc(candidates, func(group ident.GroupID) bool { return env.Topology.GetGroup(group).Replicas[0] == env.Self }) {
+		return 0
+	}
+	g.rotation++
+	for offset := range candidates {
+		group := env.Topology.GetGroup(candidates[(g.rotation+offset)%len(candidates)])
+		home := group.Replicas[0]
+		if env.Routes.IsAcceptedBy(group.ID, home) && !slices.Contains(g.offloader.SlowNodes, home) {
+			return group.ID
+		}
+		env.Routes.Probe(group.ID)
+	}
+	return 0
+}
+
 // submitTransaction starts a request that begins a transaction.
 func (g *Gateway) submitTransaction(request *protocol.Request, done func(protocol.Response), mayOffload bool) activity.Ticket {
 	var group, target ident.GroupID
@@ -83,9 +106,13 @@ func (g *Gateway) submitTransaction(request *protocol.Request, done func(protoco
 	if mayOffload {
 		target = g.selectTarget(group, request)
 	}
+	if target != 0 {
+		g.env.Counters.OffloadedRequests++
+	} else if mayOffload && group == 0 {
+		target = g.selectSnapshotHost(request)
+	}
 	switch {
 	case target != 0:
-		g.env.Counters.OffloadedRequests++
 		f := g.startForward(target, request, done)
 		f.isOffloaded = true
 		return f

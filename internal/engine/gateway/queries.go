@@ -19,8 +19,6 @@ const (
 	maxBroadcastCount, namedPeriod = 64, 10 * time.Second
 	// querySpacing is the mean interval between the queries of a node's rounds, so larger rounds are rarer.
 	querySpacing = 250 * time.Microsecond
-	// requeryInterval is how long a coordinator that a snapshot waits for may be silent before it is asked again.
-	requeryInterval = 50 * time.Millisecond
 )
 
 // queryRound is shared by the snapshots that began after the previous round was sent.
@@ -171,14 +169,18 @@ func (q *commitQueries) sendDueQueries() {
 		case required <= target.answeredRound || q.rounds.GetLength() == 0 || required < q.getFirstRound().number:
 			target.link.Remove()
 		case required <= q.sentRound && target.sentRound < required:
-			target.requeryAt = now + requeryInterval
+			q.postponeRequery(target)
 			q.sendQuery(target, true)
 		case now >= target.requeryAt:
-			target.requeryAt = now + requeryInterval
+			q.postponeRequery(target)
 			q.sendQuery(target, true)
 			q.repeatQueryToFollowers()
 		}
 	}
+}
+
+func (q *commitQueries) postponeRequery(target *queryTarget) {
+	target.requeryAt = q.env.Clock.GetElapsed() + q.env.GetLeaderTimers(target.coordinator).RequeryInterval
 }
 
 func (q *commitQueries) sendRound(now time.Duration) {
@@ -211,6 +213,7 @@ func (q *commitQueries) recordAnswer(answer *protocol.LastCommit) *queryTarget {
 		round.lastCommits = container.Extend(round.lastCommits, len(q.targets))
 		round.lastCommits[answer.Coordinator] = max(answer.Timestamp, 1)
 	}
-	target.answeredRound, target.requeryAt = answer.Round, q.env.Clock.GetElapsed()+requeryInterval
+	target.answeredRound = answer.Round
+	q.postponeRequery(target)
 	return target
 }

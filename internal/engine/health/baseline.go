@@ -68,7 +68,7 @@ func (m *Monitor) updateBaselines() {
 	clock := m.config.Clock
 	hasJumped, isRateDoubt := clock.HasJumpedSince(max(clock.GetElapsed()-jumpPeriod, 0)), clock.GetHealth().IsRateDoubt
 	for _, n := range m.neighbours {
-		p := &m.peers[n.id]
+		p := m.peers[n.id]
 		if isRateDoubt {
 			p.baseline = baseline{}
 		}

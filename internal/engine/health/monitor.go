@@ -43,9 +43,11 @@ type Config struct {
 // Load has the measurements that Monitor.EndWindow does not make itself.
 type Load struct {
 	SyncDuration time.Duration
-	// ShardBusyTime and ShardMessageCount are totals of the shards' executor.
-	ShardBusyTime     time.Duration
-	ShardMessageCount uint64
+	// ShardBusyTime and ShardCallCount are totals of the shards' executor.
+	ShardBusyTime  time.Duration
+	ShardCallCount uint64
+	// RootBusyTime is the sum, over all windows, of the busy time of the window's busiest executor with roots.
+	RootBusyTime time.Duration
 }
 
 // window accumulates the iterations since the last EndWindow.
@@ -72,10 +74,13 @@ type Monitor struct {
 	lastLateAt time.Duration
 	// peakQueueing is the longest wait of input since the node began to offload. It would return if the node stopped.
 	peakQueueing time.Duration
-	// hadExcess reports that the last window had a delay that makes a node busy.
-	hadExcess bool
-	// peers is indexed by node ID. neighbours has those with which the node is compared, nearest first.
-	peers      []peer
+	// excessCount is the number of consecutive windows, up to the last, with a delay that makes a node busy.
+	excessCount int
+	// shardMeter measures the shards' executor, and rootMeter the busiest one with roots.
+	shardMeter, rootMeter utilizationMeter
+	// peers is indexed by node ID, and nil for a node that is no neighbour and has had no link. neighbours has those
+	// with which the node is compared, nearest first.
+	peers      []*peer
 	neighbours []neighbour
 	samples    []time.Duration
 }
@@ -109,32 +114,35 @@ func (m *Monitor) EndWindow(load Load) {
 	m.updateBaselines()
 	lowestDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.roundTrip })
 	meanDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.meanRoundTrip })
-	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration,
-		CauseNetwork: lowestDelay, CauseOverload: time.Duration(max(m.window.shardWait, m.window.coordinatorWait) / length)}
+	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration, CauseNetwork: lowestDelay}
+	m.shardMeter.addWindow(load.ShardBusyTime-m.load.ShardBusyTime, m.window.length)
+	m.rootMeter.addWindow(load.RootBusyTime-m.load.RootBusyTime, m.window.length)
+	report.ShardUtilization = m.shardMeter.smoothed
+	shardWait := m.attributeWait(&measured, time.Duration(m.window.shardWait/length), &m.shardMeter)
 	// rootWait is the wait for an executor that fewer roots would reduce.
-	rootWait := measured[CauseOverload]
-	if m.config.HasSpareProcessors {
-		rootWait = time.Duration(m.window.coordinatorWait / length)
+	rootWait := m.attributeWait(&measured, time.Duration(m.window.coordinatorWait/length), &m.rootMeter)
+	if !m.config.HasSpareProcessors {
+		rootWait = max(rootWait, shardWait)
 	}
 	for cause, delay := range measured {
 		report.Delays[cause] = max(delay, time.Duration(peakDecay*float64(report.Delays[cause])))
 	}
-	networkDelay := m.queueFilter.omitQueueing(meanDelay, lowestDelay, m.window.length)
-	stepDelay := min(networkDelay+measured[CauseDisk]+rootWait, maxStepDelay)
-	report.StepDelay += time.Duration(loadSmoothing * float64(stepDelay-report.StepDelay))
-	utilization := min(float64(load.ShardBusyTime-m.load.ShardBusyTime)/length, 1)
-	messageRate := float64(load.ShardMessageCount-m.load.ShardMessageCount) / m.window.length.Seconds()
-	report.ShardUtilization += loadSmoothing * (utilization - report.ShardUtilization)
-	report.ShardMessageRate += loadSmoothing * (messageRate - report.ShardMessageRate)
-
 	var typical Delays
 	for cause := CauseProcessor; cause < CauseCount; cause++ {
 		typical[cause] = m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[cause] })
 	}
+	// Every node waits for an ordinary sync. The scatter of equally slow disks grows with their delay, so the allowance does too.
+	diskDelay := max(measured[CauseDisk]-2*typical[CauseDisk], 0)
+	networkDelay := m.queueFilter.omitQueueing(meanDelay, lowestDelay, m.window.length)
+	stepDelay := min(networkDelay+diskDelay+rootWait, maxStepDelay)
+	report.StepDelay += time.Duration(loadSmoothing * float64(stepDelay-report.StepDelay))
+	callRate := float64(load.ShardCallCount-m.load.ShardCallCount) / m.window.length.Seconds()
+	report.ShardCallRate += loadSmoothing * (callRate - report.ShardCallRate)
+
 	// The queue of a saturated link makes a node neither late nor better than its neighbours.
 	networkDelay = max(networkDelay, min(meanDelay, m.computeTypicalLateness()))
-	// A pause of the loop also lengthens the round trips. Every node waits for an ordinary sync.
-	m.updateLateness(max(measured[CauseProcessor], networkDelay) + max(measured[CauseDisk]-typical[CauseDisk], 0))
+	// A pause of the loop also lengthens the round trips.
+	m.updateLateness(max(measured[CauseProcessor], networkDelay) + diskDelay)
 	m.updateOffloadRatio(measured[CauseProcessor]+rootWait, &typical)
 	m.discountQueueing(&measured)
 	m.updateSlowCause(&measured, &typical)

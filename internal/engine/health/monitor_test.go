@@ -11,7 +11,7 @@ import (
 func TestReportEncoding(t *testing.T) {
 	expected := Report{SlowCause: CauseDisk, Delays: Delays{CauseDisk: 250 * time.Millisecond, CauseOverload: time.Second},
 		StepDelay: 7 * time.Millisecond, Lateness: 2500 * time.Microsecond, IsLate: true,
-		HoldsShard: true, OffloadRatio: 1, ShardUtilization: 0.5, ShardMessageRate: 30_000}
+		HoldsShard: true, OffloadRatio: 1, ShardUtilization: 0.5, ShardCallRate: 30_000}
 	var w wire.Writer
 	expected.encodeFields(&w)
 	r := &wire.Reader{Data: w.Data}
@@ -30,7 +30,7 @@ func TestReportEncoding(t *testing.T) {
 func runWindows(m *Monitor, neighbourReport Report, delay, duration time.Duration) {
 	for range duration / windowLength {
 		m.now, m.window.length = m.now+windowLength, windowLength
-		m.neighbours, m.peers = []neighbour{{id: 2}}, []peer{2: {report: neighbourReport, hasReport: true, heardAt: m.now}}
+		m.neighbours, m.peers = []neighbour{{id: 2}}, []*peer{2: {report: neighbourReport, hasReport: true, lastReceivedAt: m.now}}
 		m.updateLateness(delay)
 	}
 }

@@ -56,8 +56,8 @@ func (m *Monitor) discountQueueing(measured *Delays) {
 func (m *Monitor) hasUndelayedLinks(delay time.Duration) bool {
 	count := 0
 	for _, n := range m.neighbours {
-		p := &m.peers[n.id]
-		if n.isRemote && p.roundTripCount > 0 && m.now-p.heardAt <= m.window.length && p.roundTrip-p.baseRoundTrip < delay/4 {
+		p := m.peers[n.id]
+		if n.isRemote && p.roundTripCount > 0 && m.now-p.lastReceivedAt <= m.window.length && p.roundTrip-p.baseRoundTrip < delay/4 {
 			count++
 		}
 	}
@@ -84,5 +84,8 @@ func (f *queueFilter) omitQueueing(meanDelay, lowestDelay, length time.Duration)
 
 // GetBaseRoundTrip returns the round trip to a neighbour without queues, or 0 if that is unknown.
 func (m *Monitor) GetBaseRoundTrip(node ident.NodeID) time.Duration {
+	if m.peers[node] == nil {
+		return 0
+	}
 	return max(m.peers[node].baseRoundTrip, 0)
 }

@@ -11,6 +11,9 @@ const (
 	busyDelay, busyFactor = 15 * time.Millisecond, 2
 	// So does one whose step delay is busyFactor times its neighbours', and minStepExcess above it.
 	minStepExcess = 10 * time.Millisecond
+	// Such a delay must last for minExcessCount windows. The queue after a pause has ended before offloading could reduce it,
+	// and the ratio would still be high at the next pause, on every node.
+	minExcessCount = 3
 	// Each such window raises the ratio by minRatioStep, and by 1 for each fullStepDelay of the excess.
 	minRatioStep, fullStepDelay = 0.05, 200 * time.Millisecond
 	// offloadDecayTime is how long the ratio takes from 1 to 0.
@@ -48,13 +51,13 @@ func (m *Monitor) updateOffloadRatio(queueing time.Duration, typical *Delays) {
 	typicalStep := m.computeTypicalDelay(func(r *Report) time.Duration { return r.StepDelay })
 	excess := max(queueing-max(busyDelay, busyFactor*typical.getQueueing()),
 		report.StepDelay-max(typicalStep+minStepExcess, busyFactor*typicalStep))
-	// The short wait of a single window has ended before offloading could reduce it.
-	isBusy := excess > 0 && (m.hadExcess || report.OffloadRatio > 0 || excess > busyDelay)
-	m.hadExcess = excess > 0
+	if m.excessCount++; excess <= 0 {
+		m.excessCount = 0
+	}
 	switch {
 	case report.SlowCause.isFault() || report.IsLate:
 		report.OffloadRatio = 1
-	case isBusy:
+	case m.excessCount >= minExcessCount:
 		report.OffloadRatio = min(report.OffloadRatio+minRatioStep+float64(excess)/float64(fullStepDelay), 1)
 	default:
 		report.OffloadRatio = max(report.OffloadRatio-float64(m.window.length)/float64(offloadDecayTime), 0)
@@ -96,7 +99,7 @@ func (r *Report) hasCapacity() bool {
 
 func (m *Monitor) listTargets(isTarget func(*peer) bool) (targets []Target) {
 	for _, n := range m.neighbours {
-		if len(targets) < maxTargetCount && n.coordinator != 0 && m.IsResponsive(n.id) && isTarget(&m.peers[n.id]) {
+		if len(targets) < maxTargetCount && n.coordinator != 0 && m.IsResponsive(n.id) && isTarget(m.peers[n.id]) {
 			targets = append(targets, Target{Node: n.id, Coordinator: n.coordinator})
 		}
 	}
@@ -106,8 +109,8 @@ func (m *Monitor) listTargets(isTarget func(*peer) bool) (targets []Target) {
 // PlanOffload follows EndWindow. It allocates nothing while no node is slow or busy.
 func (m *Monitor) PlanOffload() Offload {
 	plan := Offload{Ratio: m.report.OffloadRatio}
-	for index := range m.peers {
-		if node := ident.NodeID(index); m.IsAvoided(node) {
+	for index, p := range m.peers {
+		if node := ident.NodeID(index); (p != nil || node == m.config.Self) && m.IsAvoided(node) {
 			plan.SlowNodes = append(plan.SlowNodes, node)
 		}
 	}

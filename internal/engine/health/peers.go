@@ -20,9 +20,9 @@ const (
 
 // peer is the state of one other node. Its times are values of Monitor.now.
 type peer struct {
-	report    Report
-	hasReport bool
-	heardAt   time.Duration
+	report         Report
+	hasReport      bool
+	lastReceivedAt time.Duration
 	// sentWindow is the Monitor.windowCount of the last report that was sent to the peer.
 	sentWindow uint64
 	// roundTrip is the lowest of the last window with a frame. roundTripSum is over the frameCount frames of the current one.
@@ -67,15 +67,23 @@ func (m *Monitor) SetTopology(layout *topology.Topology) {
 	m.neighbours = nil
 	for _, node := range nodes {
 		if node.ID != self.ID && !node.IsRemoved && (len(m.neighbours) < nearestCount || isRaftPeer[node.ID]) {
+			m.getOrCreatePeer(node.ID)
 			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID], isRemote: node.Site != self.Site,
 				configuredRoundTrip: layout.GetRoundTrip(self.Site, node.Site)})
 		}
 	}
 }
 
+func (m *Monitor) getOrCreatePeer(node ident.NodeID) *peer {
+	if m.peers[node] == nil {
+		m.peers[node] = &peer{}
+	}
+	return m.peers[node]
+}
+
 // EncodeSection implements link.Section. It sends each report once.
 func (m *Monitor) EncodeSection(w *wire.Writer, to ident.NodeID) {
-	p := &m.peers[to]
+	p := m.getOrCreatePeer(to)
 	isNew := p.sentWindow != m.windowCount
 	w.PutBool(isNew)
 	if isNew {
@@ -86,8 +94,8 @@ func (m *Monitor) EncodeSection(w *wire.Writer, to ident.NodeID) {
 
 // MergeSection implements link.Section.
 func (m *Monitor) MergeSection(r *wire.Reader, from ident.NodeID) {
-	p := &m.peers[from]
-	p.heardAt = m.now + m.measureGap()
+	p := m.getOrCreatePeer(from)
+	p.lastReceivedAt = m.now + m.measureGap()
 	if roundTrip, isMeasured := m.config.Clock.GetRoundTrip(from); isMeasured {
 		p.recordFrame(roundTrip)
 	}
@@ -104,7 +112,7 @@ func (m *Monitor) findReport(node ident.NodeID, maxAge time.Duration) *Report {
 	if node == m.config.Self {
 		return &m.report
 	}
-	if int(node) >= len(m.peers) || !m.peers[node].hasReport || m.now-m.peers[node].heardAt > maxAge {
+	if int(node) >= len(m.peers) || m.peers[node] == nil || !m.peers[node].hasReport || m.now-m.peers[node].lastReceivedAt > maxAge {
 		return nil
 	}
 	return &m.peers[node].report
@@ -146,8 +154,8 @@ func (p *peer) recordFrame(roundTrip time.Duration) {
 func (m *Monitor) computeCommonDelay(getRoundTrip func(*peer) time.Duration) time.Duration {
 	m.samples = m.samples[:0]
 	for _, n := range m.neighbours {
-		p := &m.peers[n.id]
-		if p.roundTripCount > 0 && m.now-p.heardAt <= reportLifetime && m.config.IsDirect(n.id) {
+		p := m.peers[n.id]
+		if p.roundTripCount > 0 && m.now-p.lastReceivedAt <= reportLifetime && m.config.IsDirect(n.id) {
 			m.samples = append(m.samples, max(getRoundTrip(p)-p.baseRoundTrip, 0))
 		}
 	}

@@ -12,13 +12,13 @@ type Cause uint8
 // The causes, in the order in which one explains the next.
 const (
 	CauseNone Cause = iota
-	// CauseProcessor is the mean wait of input for the loop, which its machine does not run.
+	// CauseProcessor is the mean wait of input for the loop or an executor, which its machine does not run.
 	CauseProcessor
 	// CauseDisk is the duration of the log's syncs.
 	CauseDisk
 	// CauseNetwork is the excess of the round trips to most neighbours over their lowest values.
 	CauseNetwork
-	// CauseOverload is the wait of input for the busier executor.
+	// CauseOverload is the wait of input for an executor that has too much work.
 	CauseOverload
 	// CauseCount is above every Cause.
 	CauseCount
@@ -40,7 +40,8 @@ type Report struct {
 	// SlowCause is CauseNone unless the node is slow.
 	SlowCause Cause
 	Delays    Delays
-	// StepDelay is the smoothed time that the node adds to one replicated step: a round trip, a sync and an executor's queue.
+	// StepDelay is the smoothed time that the node adds to one replicated step: a round trip, an executor's queue, and the
+	// excess of a sync over the neighbours'.
 	StepDelay time.Duration
 	// Lateness is the mean wait of a message for the node's loop, network and disk over many seconds, or 0 if that is
 	// not yet known. A pause counts with the square of its length.
@@ -51,8 +52,8 @@ type Report struct {
 	HoldsShard bool
 	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
 	OffloadRatio float64
-	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardMessageRate messages a second.
-	ShardUtilization, ShardMessageRate float64
+	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardCallRate calls a second.
+	ShardUtilization, ShardCallRate float64
 }
 
 // ratioUnits is the encoding of the ratio 1.
@@ -77,7 +78,7 @@ func (r *Report) encodeFields(w *wire.Writer) {
 	w.PutUint32(uint32(r.Lateness / minLateness))
 	w.PutByte(byte(r.OffloadRatio * ratioUnits))
 	w.PutByte(byte(r.ShardUtilization * ratioUnits))
-	w.PutUint32(uint32(r.ShardMessageRate))
+	w.PutUint32(uint32(r.ShardCallRate))
 }
 
 func decodeReport(r *wire.Reader) (report Report) {
@@ -94,6 +95,6 @@ func decodeReport(r *wire.Reader) (report Report) {
 	report.Lateness = time.Duration(r.GetUint32()) * minLateness
 	report.OffloadRatio = float64(r.GetByte()) / ratioUnits
 	report.ShardUtilization = float64(r.GetByte()) / ratioUnits
-	report.ShardMessageRate = float64(r.GetUint32())
+	report.ShardCallRate = float64(r.GetUint32())
 	return report
 }

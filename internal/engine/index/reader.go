@@ -78,8 +78,10 @@ func (r *Reader) IterateCandidates(checkpoint storage.Iterator) iter.Seq2[protoc
 			r.memory[index].postings = r.memory[index].copyBucket(r.bucket)
 		}
 		err := r.scanUnindexedRecords()
-		if err == nil {
-			err = r.yieldCandidates(yield)
+		if err == nil && r.query.Order != protocol.OrderAny {
+			err = r.yieldInKeyOrder(yield)
+		} else if err == nil {
+			err = r.yieldCandidates(r.query.After, r.query.Limit+1, yield)
 		}
 		if err != nil {
 			yield(protocol.Key{}, err)
@@ -105,9 +107,45 @@ func (r *Reader) scanUnindexedRecords() error {
 	return nil
 }
 
-func (r *Reader) yieldCandidates(yield func(protocol.Key, error) bool) error {
-	after := r.query.After
-	window := selection{count: r.query.Limit + 1}
+// maxOrderedCandidates exceeds the results and the stale candidates of one page.
+const maxOrderedCandidates = 1 << 14
+
+// yieldInKeyOrder sorts the names of all candidates, because postings are in the order of a hash. It reads no record.
+// It passes over them again for each maxOrderedCandidates that it yields.
+func (r *Reader) yieldInKeyOrder(yield func(protocol.Key, error) bool) error {
+	for after := r.query.After; ; {
+		var keys []protocol.Key
+		keepFirstKeys := func() {
+			slices.SortFunc(keys, r.query.CompareKeys)
+			keys = keys[:min(len(keys), maxOrderedCandidates)]
+		}
+		err := r.yieldCandidates(protocol.Key{}, maxOrderedCandidates, func(key protocol.Key, _ error) bool {
+			if after.Name == "" || r.query.CompareKeys(key, after) > 0 {
+				keys = append(keys, key)
+			}
+			if len(keys) == 2*maxOrderedCandidates {
+				keepFirstKeys()
+			}
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		keepFirstKeys()
+		for _, after = range keys {
+			if !yield(after, nil) {
+				return nil
+			}
+		}
+		if len(keys) < maxOrderedCandidates {
+			return nil
+		}
+	}
+}
+
+// yieldCandidates yields the candidates that follow after in the order of positions. It first selects about count.
+func (r *Reader) yieldCandidates(after protocol.Key, count int, yield func(protocol.Key, error) bool) error {
+	window := selection{count: count}
 	if after.Name != "" {
 		window.first = protocol.GetIndexPosition(after.Name)
 	}

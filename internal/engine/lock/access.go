@@ -15,6 +15,11 @@ type Access struct {
 	Path        ident.Path
 	Record      *Record
 	Operation   protocol.Operation
+	// Caller is the node that hears of a scarce counter, or 0.
+	Caller ident.NodeID
+	// Followers is nil except in a probe. That is a required decrease which, where it would succeed, changes nothing and
+	// returns the lowest value of the counter.
+	Followers *protocol.Demand
 
 	// Value is the result of a read. HasWritten reports that the operation left a tentative write.
 	Value      protocol.Value
@@ -55,6 +60,7 @@ func (table *Table) Try(access *Access) (isFinished bool) {
 	var older waiterSummary
 	access.isDeferred = false
 	if locks := access.Record.locks; locks != nil && locks.waitQueue != nil {
+		table.observeDecrease(access)
 		access.isDeferred = table.observeIncrease(access)
 		if access.isDeferred {
 			return false
@@ -118,6 +124,9 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		}
 		if record.isClaimed {
 			table.satisfyClaim(access)
+		}
+		if access.Err != nil && access.Operation.IsRequiredDecrease() {
+			table.observeFailure(record.locks)
 		}
 		if e.holder == nil && e.locks.waitQueue != nil {
 			e.locks.waiters.markHolder(access)

@@ -3,11 +3,22 @@ package lock
 import (
 	"cmp"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
 func (table *Table) newConflict(access *Access, state string) *txerror.Error {
 	return txerror.New(txerror.Conflict, "record %q at shard %s %s%s", access.Record.Key.Name, table.ShardName, state, access.describeHolder())
+}
+
+// newWaitError is newConflict for a request that may wait no longer. The retries of a scarce counter's decreases would double its load.
+func (table *Table) newWaitError(request *Request, state string) *txerror.Error {
+	if request.Record.IsScarce() && request.Operation.IsRequiredDecrease() {
+		err := protocol.NewOversubscribedError(request.Record.Key.Name, table.ShardName)
+		err.Message += request.describeHolder()
+		return err
+	}
+	return table.newConflict(&request.Access, state)
 }
 
 // DescribeHolder returns a suffix for a message that names a transaction which the request waits for, or "".

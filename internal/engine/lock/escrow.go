@@ -59,6 +59,9 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	case operation.Delta > 0 && e.older.hasAny(classDecrease) && e.others.idle == 0 && !e.locks.defersIncreases():
 		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
 		return false
+	case access.isProbe():
+		access.Value = protocol.Value{Kind: protocol.ValueCounter, Counter: lowest.clampToInt64()}
+		return true
 	default:
 		granted.delta = operation.Delta
 		granted.low, granted.high = success.clampToInt64()
@@ -118,6 +121,11 @@ func (e *evaluation) admitsEffect(before, effect interval) bool {
 		return lowest >= e.locks.floors.getMaximum(e.own.floor)
 	}
 	return highest <= ^e.locks.ceilings.getMaximum(^e.own.ceiling)
+}
+
+// NewShortageError returns the error of a decrease whose result is below its floor.
+func NewShortageError(decrease *protocol.Operation) *txerror.Error {
+	return newOutOfBounds(decrease, true)
 }
 
 func newOutOfBounds(operation *protocol.Operation, isBelowFloor bool) *txerror.Error {

@@ -49,7 +49,8 @@ func TestEscrowMatchesEnumerationOfOutcomes(t *testing.T) {
 			if len(pending) == maxPendingCount {
 				return
 			}
-			operation := newAdd(rapid.Int64Range(-4, 4).Draw(t, "delta"), rapid.Int64Range(0, 4).Draw(t, "floor"), 12-rapid.Int64Range(0, 8).Draw(t, "headroom"))
+			operation := newAdd(rapid.Int64Range(-4, 4).Draw(t, "delta"), rapid.Int64Range(0, 4).Draw(t, "floor"),
+				12-rapid.Int64Range(0, 8).Draw(t, "headroom"))
 			operation.NoWait = true
 			counter := f.record.Value.Counter
 			side, isGranted := findSide(counter, operation, pending)

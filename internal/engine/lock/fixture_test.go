@@ -53,7 +53,6 @@ func getCode(err *txerror.Error) txerror.Code {
 type inquiries struct {
 	urgencies map[*Transaction]protocol.Urgency
 	owners    []ident.Path
-	notified  []ident.GroupID
 }
 
 func (i *inquiries) AskCoordinator(holder *Transaction, urgency protocol.Urgency) {
@@ -65,18 +64,14 @@ func (i *inquiries) AskCoordinator(holder *Transaction, urgency protocol.Urgency
 
 func (i *inquiries) AskAncestor(_ *Request, owner ident.Path) { i.owners = append(i.owners, owner) }
 
-func (i *inquiries) ReportWait(request *Request, isScarce bool) {
-	if isScarce {
-		i.notified = append(i.notified, request.Transaction.ID.Coordinator)
-	}
-}
-
 // fixture is a table with one counter.
 type fixture struct {
 	testing.TB
 	table     Table
 	record    Record
 	inquiries inquiries
+	// contenderRatios has those of the reports of scarcity.
+	contenderRatios []float32
 }
 
 // waitDeadline ends the waits of a fixture, which all start at time 0.

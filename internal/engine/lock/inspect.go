@@ -113,7 +113,8 @@ func (r *Record) GetQueue(limit int) (holderCount, waiterCount int, waiters []*R
 
 // DescribeWait returns the lock that r waits for. The caller sets its Holder.
 func (r *Request) DescribeWait(now clock.Timestamp) inspection.Lock {
-	awaited := inspection.Lock{Owner: r.Path, Key: r.Record.CopyKey(), Mode: "exclusive", IsWaiting: true, WaitTime: now.Sub(r.since), TimeoutIn: r.deadline.Sub(now)}
+	awaited := inspection.Lock{Owner: r.Path, Key: r.Record.CopyKey(), Mode: "exclusive", IsWaiting: true,
+		WaitTime: now.Sub(r.since), TimeoutIn: r.deadline.Sub(now)}
 	switch r.Operation.Kind {
 	case protocol.OperationGet:
 		awaited.Mode = "shared"

@@ -25,8 +25,9 @@ const (
 
 var (
 	recordNames    = []string{"a", "b"}
-	extremeNumbers = []int64{math.MinInt64, math.MinInt64 + 1, math.MinInt64 / 2, -1, 0, 1, math.MaxInt64 / 2, math.MaxInt64/2 + 1, math.MaxInt64 - 1, math.MaxInt64}
-	statuses       = []nesting.Status{nesting.Settled, nesting.Settled, nesting.Undone, nesting.Aborted}
+	extremeNumbers = []int64{math.MinInt64, math.MinInt64 + 1, math.MinInt64 / 2, -1, 0, 1, math.MaxInt64 / 2,
+		math.MaxInt64/2 + 1, math.MaxInt64 - 1, math.MaxInt64}
+	statuses = []nesting.Status{nesting.Settled, nesting.Settled, nesting.Undone, nesting.Aborted}
 )
 
 type testTransaction struct {
@@ -68,7 +69,8 @@ func TestTableMatchesSerialExecution(t *testing.T) {
 			m.serial[name] = newCounter(m.drawNumber("counter"))
 			m.records[name] = &Record{Key: protocol.Key{Name: name}, Value: m.serial[name]}
 		}
-		actions := []func(*testTransaction){m.accessRecord, m.accessRecord, m.accessRecord, m.accessRecord, m.accessRecord, m.accessRecord, m.startChild, m.startChild, m.endChild, m.endChild,
+		actions := []func(*testTransaction){m.accessRecord, m.accessRecord, m.accessRecord, m.accessRecord,
+			m.accessRecord, m.accessRecord, m.startChild, m.startChild, m.endChild, m.endChild,
 			m.deliverFacts, m.deliverFacts, m.advanceTransaction, m.advanceTransaction, m.injectEvent}
 		t.Repeat(map[string]func(*rapid.T){"steps": func(*rapid.T) {
 			for range stepsPerAction {
@@ -154,7 +156,8 @@ func (m *machine) drawOperation() protocol.Operation {
 		operation = protocol.Operation{Kind: protocol.OperationGetForUpdate}
 	default:
 		operation = newPut(m.drawNumber("value"))
-		operation.Value = []protocol.Value{operation.Value, operation.Value, operation.Value, {}, {Kind: protocol.ValueBytes, Bytes: []byte{byte(m.sequence)}}}[m.drawIndex(5, "type")]
+		operation.Value = []protocol.Value{operation.Value, operation.Value, operation.Value, {},
+			{Kind: protocol.ValueBytes, Bytes: []byte{byte(m.sequence)}}}[m.drawIndex(5, "type")]
 	}
 	// The first record gets most operations, so that they conflict.
 	operation.Key.Name, operation.NoWait = recordNames[m.drawIndex(4, "record")/3], m.drawIndex(3, "noWait") == 2
@@ -386,7 +389,8 @@ func (m *machine) describeTable() string {
 	var lines []string
 	for _, name := range recordNames {
 		if locks := m.records[name].locks; locks != nil {
-			lines = append(lines, fmt.Sprintf("%s: %+v floors=%v ceilings=%v prepared=%d", name, locks.totals, countBounds(locks.floors), countBounds(locks.ceilings), countPreparedWriters(locks)))
+			lines = append(lines, fmt.Sprintf("%s: %+v floors=%v ceilings=%v prepared=%d", name, locks.totals,
+				countBounds(locks.floors), countBounds(locks.ceilings), countPreparedWriters(locks)))
 		}
 	}
 	for _, t := range m.open {

@@ -1,8 +1,6 @@
 package lock
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -12,32 +10,45 @@ import (
 )
 
 // A decrease fails only at an instant at which the committed value and the pending increases are too low, and a stream
-// of increases leaves no such instant. So a scarce counter admits its increases in batches, at the start of epochs on
-// the fence clock. This file only schedules: no result depends on it (journal/scarce-counters.md).
+// of increases leaves no such instant. So a scarce counter admits increases only during the intake of each epoch of the
+// fence clock. This file only schedules: no result depends on it (journal/scarce-counter-probes.md).
 
 const (
 	// A queue with a required decrease makes its counter scarce once it has scarceWaiterCount waiters, or has met
 	// scarceIncreaseCount increases. Only the latter defers increases, so an occasional refund does not wait.
 	scarceWaiterCount, scarceIncreaseCount = 16, 3
 	// scarceEpochCount is the number of epochs for which the counter stays scarce after that.
-	scarceEpochCount = 6
-	// displacementDelay lets a holder's reply precede its preemption, which then aborts it only if it waits elsewhere.
-	displacementDelay = 30 * time.Millisecond
+	scarceEpochCount = 3
 )
+
+// ScarcityConfig configures the scheduling of scarce counters. With the zero value, no counter becomes scarce.
+type ScarcityConfig struct {
+	Epochs protocol.Epochs
+	// MinProbedDecreases is that of protocol.Settings.
+	MinProbedDecreases int
+	// Report adds the shard to message, and sends that to caller. It must not call the table.
+	Report func(caller ident.NodeID, message protocol.ScarceCounter)
+}
 
 // scarcity is the part of a waitQueue that schedules a scarce counter.
 type scarcity struct {
-	// deferred has the increases that wait for an epoch. They are not among the waiters, and block nobody.
+	// deferred has the increases that wait for an intake. They are not among the waiters, and block nobody.
 	deferred container.List[*Request]
-	// scarceUntil is 0 unless the counter is scarce. admittedAt is the start of the last epoch that admitted increases.
-	scarceUntil, admittedAt clock.Timestamp
-	increaseCount           int
+	// scarceUntil is 0 unless the counter is scarce. admittedEpoch is the start of the last epoch whose intake has begun.
+	scarceUntil, admittedEpoch clock.Timestamp
+	increaseCount              int
+	// residue is the value of the counter when its last intake began.
+	residue int64
 	// displacedLimit is the free amount after the release of the displaced holders, if hasDisplaced.
 	displacedLimit int64
 	hasDisplaced   bool
-	// notified has the coordinators that were told of the scarcity in this epoch.
-	notified map[ident.GroupID]bool
+	// notified has the nodes that were told of the scarcity in this epoch.
+	notified map[ident.NodeID]bool
+	demandEstimator
 }
+
+// IsScarce reports whether the record is a scarce counter.
+func (r *Record) IsScarce() bool { return r.locks != nil && r.locks.isScarce() }
 
 func (l *recordLocks) isScarce() bool { return l.waitQueue != nil && l.scarceUntil != 0 }
 
@@ -45,34 +56,37 @@ func (l *recordLocks) defersIncreases() bool {
 	return l.waitQueue != nil && l.increaseCount >= scarceIncreaseCount
 }
 
-// getReservationLimit returns the highest threshold for which stock is reserved, given the free amount after all
-// holders commit. Without the displaced holders' part, each release would go to another small decrease.
-func (l *recordLocks) getReservationLimit(freeAmount int64) int64 {
-	if l.isScarce() && l.hasDisplaced {
-		return max(freeAmount, l.displacedLimit)
-	}
-	return freeAmount
-}
+func (a *Access) isProbe() bool { return a.Followers != nil }
 
 func (table *Table) markScarce(locks *recordLocks) {
-	if !locks.isScarce() {
-		locks.admittedAt, locks.notified = table.epochStart, map[ident.GroupID]bool{}
+	period := table.Scarcity.Epochs.Period
+	if period == 0 {
+		return
 	}
-	locks.scarceUntil = table.now.Add(scarceEpochCount * table.EpochPeriod)
+	table.ensureWaitQueue(locks)
+	if !locks.isScarce() {
+		locks.admittedEpoch, locks.notified = table.epochStart, map[ident.NodeID]bool{}
+		locks.demandEstimator = demandEstimator{contenderRatio: 1}
+	}
+	locks.scarceUntil = table.now.Add(scarceEpochCount * period)
 }
 
-// getAdmissionTime returns the time after which an epoch admits the increases of t. The caller's times set it, so that all
-// counters select the same epoch: an increase that is pending while another one waits would block a whole epoch.
+// getAdmissionTime returns the time that an intake must include to admit the increases of t. The caller's times set it, so that
+// all counters select the same epoch: an increase that is pending while another one waits would block a whole epoch.
 func (table *Table) getAdmissionTime(t *Transaction) clock.Timestamp {
-	// A third of an epoch lets the calls arrive. By its age alone, a slow or retried transaction would be admitted between
-	// epochs, and a few of those in each epoch keep every decrease undecided.
-	return max(min(t.Age, table.now).Add(table.EpochPeriod/3), min(t.CalledAt, table.now))
+	// By its age alone, a slow or retried transaction would be admitted after the intake, and a few of those in each
+	// epoch keep every decrease undecided.
+	return max(min(t.Age, table.now).Add(table.Scarcity.Epochs.GetRound()), min(t.CalledAt, table.now))
 }
 
-// observeIncrease counts the arrival of access at a record with a queue, and reports whether it must wait for an epoch.
+func (table *Table) getIntakeEnd(locks *recordLocks) clock.Timestamp {
+	return locks.admittedEpoch.Add(table.Scarcity.Epochs.GetIntake())
+}
+
+// observeIncrease counts the arrival of access at a record with a queue, and reports whether it must wait for an intake.
 func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
 	t, locks := access.Transaction, access.Record.locks
-	if classifyOperation(&access.Operation) != classIncrease || table.EpochPeriod == 0 {
+	if classifyOperation(&access.Operation) != classIncrease || table.Scarcity.Epochs.Period == 0 {
 		return false
 	}
 	if root := locks.waiters.root; root != nil && root.subtree.hasRequired {
@@ -81,55 +95,85 @@ func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
 			table.markScarce(locks)
 		}
 	}
+	if locks.isScarce() {
+		locks.supply += float64(access.Operation.Delta)
+		table.reportScarcity(access)
+	}
 	mayWait := !access.Operation.NoWait && !t.IsInteractive && t.findHolder(access.Record) == nil
-	return mayWait && locks.defersIncreases() && table.getAdmissionTime(t) >= locks.admittedAt
+	return mayWait && locks.defersIncreases() && table.getAdmissionTime(t) >= table.getIntakeEnd(locks)
 }
 
-// observeWaiter follows the addition of a waiter, and reports it. A scarce counter reports one for each coordinator and epoch.
-func (table *Table) observeWaiter(request *Request) {
-	locks := request.Record.locks
-	if request.own.hasRequired && locks.waiters.count >= scarceWaiterCount && table.EpochPeriod > 0 {
+// observeDecrease counts the arrival of access at a record with a queue.
+func (table *Table) observeDecrease(access *Access) {
+	locks := access.Record.locks
+	if !locks.isScarce() || !access.Operation.IsRequiredDecrease() {
+		return
+	}
+	if access.isProbe() {
+		// Its followers would otherwise make the counter scarce again.
 		table.markScarce(locks)
 	}
-	switch coordinator := request.Transaction.ID.Coordinator; {
-	case locks.isScarce() && !locks.notified[coordinator]:
-		locks.notified[coordinator] = true
-		request.inquirer.ReportWait(request, true)
-	case !locks.isScarce() && request.own.hasRequired:
-		request.inquirer.ReportWait(request, false)
+	locks.addDemand(access)
+	table.reportScarcity(access)
+}
+
+// observeWaiter follows the addition of a waiter.
+func (table *Table) observeWaiter(request *Request) {
+	locks := request.Record.locks
+	if request.own.hasRequired && locks.waiters.count >= scarceWaiterCount {
+		table.markScarce(locks)
 	}
+}
+
+// observeFailure follows the failure of a required decrease.
+func (table *Table) observeFailure(locks *recordLocks) {
+	if int(locks.totals.holders-locks.totals.adders) >= table.Scarcity.MinProbedDecreases {
+		table.markScarce(locks)
+	}
+}
+
+// reportScarcity sends one report to each calling node in each epoch.
+func (table *Table) reportScarcity(access *Access) {
+	locks := access.Record.locks
+	if locks.notified[access.Caller] {
+		return
+	}
+	locks.notified[access.Caller] = true
+	table.Scarcity.Report(access.Caller, protocol.ScarceCounter{Key: access.Record.Key, ContenderRatio: locks.contenderRatio,
+		DefersIncreases: locks.defersIncreases()})
 }
 
 // SetTime sets the reading of the fence clock, and starts an epoch if one is due.
 func (table *Table) SetTime(now clock.Timestamp) {
 	table.now = now
-	period := clock.Timestamp(table.EpochPeriod)
-	if period == 0 || now < table.epochStart+period {
+	epochs := table.Scarcity.Epochs
+	if epochs.Period == 0 || now < table.epochStart.Add(epochs.Period) {
 		return
 	}
-	table.epochStart = now - now%period
-	waitLimit := getWaitLimit(int64(table.epochStart/period), table.EpochPeriod)
+	table.epochStart = epochs.GetStart(now)
 	for locks := range table.contended.Iterate() {
-		// The increases are likely to serve a shorter queue completely.
-		if locks.isScarce() && (locks.waiters.count < locks.deferred.GetLength() || locks.getLongestWait(now) < waitLimit) {
-			table.admitIncreases(locks)
+		if locks.isScarce() {
+			clear(locks.notified)
+			locks.finishEpoch(locks.record.Value.Counter+locks.totals.negative, table.Scarcity.MinProbedDecreases)
+			table.admitDueIncreases(locks)
 		}
 	}
 }
 
-// getWaitLimit returns the wait from which a counter skips epoch, so that its decreases get more time. The
-// remaining epochs are multiples of 2 or 4, so counters that skip differently still share some.
-func getWaitLimit(epoch int64, period time.Duration) time.Duration {
-	switch {
-	case epoch%2 != 0:
-		return period * 3 / 4
-	case epoch%4 != 0:
-		return period * 3
-	default:
-		return math.MaxInt64
-	}
+// isIntakePostponed reports whether the decreases of the previous epoch get more time. The end of the intake stays, so the
+// counters of one transaction still admit the same increases.
+func (table *Table) isIntakePostponed(locks *recordLocks) bool {
+	epochs := table.Scarcity.Epochs
+	// The waiters may need another counter too, whose pending increases are deferred here. Only this bound ends that wait.
+	mayPostpone := table.now.Sub(table.epochStart) < epochs.GetMaxPostponement()
+	// The increases are likely to serve a shorter queue completely.
+	isQueueShort := locks.contenderRatio == 1 && locks.waiters.count < locks.deferred.GetLength()
+	// Stock that was left in the last epoch too is that of batches which another counter rejects.
+	mayRunOut := locks.record.Value.Counter > locks.residue || locks.totals.positive > 0
+	return mayPostpone && mayRunOut && !isQueueShort && locks.getLongestWait(table.epochStart) > epochs.GetRound()
 }
 
+// getLongestWait returns for how long the waiter with the earliest deadline has waited at the time now.
 func (l *recordLocks) getLongestWait(now clock.Timestamp) time.Duration {
 	root := l.waiters.root
 	if root == nil {
@@ -139,54 +183,21 @@ func (l *recordLocks) getLongestWait(now clock.Timestamp) time.Duration {
 	return now.Sub(first.since)
 }
 
-// admitIncreases turns the deferred increases of the new epoch into waiters, or all of them if the scarcity ends.
-func (table *Table) admitIncreases(locks *recordLocks) {
-	locks.admittedAt = table.epochStart
-	clear(locks.notified)
+// admitDueIncreases begins the intake of the current epoch if that is due. It turns the deferred increases of that intake
+// into waiters, or all of them if the scarcity ends.
+func (table *Table) admitDueIncreases(locks *recordLocks) {
+	if !locks.isScarce() || locks.admittedEpoch == table.epochStart || table.isIntakePostponed(locks) {
+		return
+	}
 	if table.now >= locks.scarceUntil {
 		locks.scarceUntil, locks.increaseCount = 0, 0
 	}
+	locks.admittedEpoch, locks.residue = table.epochStart, locks.record.Value.Counter
 	for request := range locks.deferred.Iterate() {
-		if request.admissionTime < locks.admittedAt || !locks.isScarce() {
+		if request.admissionTime < table.getIntakeEnd(locks) || !locks.isScarce() {
 			request.listLink.Remove()
 			locks.waiters.addWaiter(request)
 		}
 	}
 	table.settleRecord(locks)
-}
-
-// preemptDisplacedHolders assigns the counter to its decreases in order of age, whether they hold or wait, and preempts
-// the holders that get nothing. Under wound-wait alone, each such inversion would cost most of an epoch.
-func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inquirer) {
-	oldest := l.waiters.getOldest().Transaction
-	available := l.record.Value.Counter + l.totals.negative + l.totals.positive
-	l.displacedLimit, l.hasDisplaced = available, false
-	if l.totals.holders > maxWaiters {
-		// This bounds the cost of one Inspect.
-		return
-	}
-	var younger []*holder
-	for h := range l.iterateHolders() {
-		if t := h.transaction; h.summary.negative < 0 && !t.IsInteractive && oldest.compareAge(t) < 0 {
-			younger, available = append(younger, h), available-h.summary.negative
-		}
-	}
-	slices.SortFunc(younger, func(left, right *holder) int { return left.transaction.compareAge(right.transaction) })
-	isServed := func(waiters *waiterSummary) bool { return waiters.hasThresholdUpTo(available) }
-	lastServed := &Request{}
-	for _, h := range younger {
-		for {
-			waiter := findWaiter(l.waiters.root, lastServed.Transaction, lastServed.ticket, isServed)
-			if waiter == nil || waiter.Transaction.compareAge(h.transaction) >= 0 {
-				break
-			}
-			lastServed, available = waiter, available+waiter.Operation.Delta
-		}
-		if remaining := available + h.summary.negative; remaining >= h.summary.floor {
-			available = remaining
-		} else if now.Sub(h.transaction.preparedAt) >= displacementDelay {
-			l.displacedLimit, l.hasDisplaced = l.displacedLimit-h.summary.negative, true
-			h.transaction.askCoordinator(protocol.UrgencyPreempt, now, inquirer)
-		}
-	}
 }

@@ -11,10 +11,30 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-const testEpoch = clock.Timestamp(300 * time.Millisecond)
+const testEpoch = clock.Timestamp(700 * time.Millisecond)
+
+const testMinProbedDecreases = 64
+
+// newSchedulingFixture returns a fixture whose counter can become scarce.
+func newSchedulingFixture(t *testing.T, counter int64) *fixture {
+	f := newFixture(t, counter)
+	f.table.Scarcity = ScarcityConfig{Epochs: protocol.Epochs{Period: time.Duration(testEpoch)}, MinProbedDecreases: testMinProbedDecreases,
+		Report: func(_ ident.NodeID, report protocol.ScarceCounter) {
+			f.contenderRatios = append(f.contenderRatios, report.ContenderRatio)
+		}}
+	return f
+}
+
+// advanceTime sets the time and inspects the waiters.
+func (f *fixture) advanceTime(now clock.Timestamp) {
+	f.table.SetTime(now)
+	f.table.Inspect(now, &f.inquiries)
+	f.table.Advance()
+}
 
 func (f *fixture) submitRequired(age int, amount int64) *testRequest {
 	operation := newWithdrawal(amount)
@@ -22,17 +42,22 @@ func (f *fixture) submitRequired(age int, amount int64) *testRequest {
 	return f.submitOperation(newTransaction(age), "", operation)
 }
 
-// newScarceFixture returns a counter of 1 with a holder, a waiter for the same unit, and a deferred refund.
+// newScarceFixture returns a counter of 1 with a holder, a waiter for the same unit, and a deferred refund. The first
+// intake has ended.
 func newScarceFixture(t *testing.T) (f *fixture, holder, waiter, refund *testRequest) {
-	f = newFixture(t, 1)
-	f.table.EpochPeriod = time.Duration(testEpoch)
-	holder, waiter = f.submitRequired(1, 1), f.requireWaiting(f.submitRequired(20, 1))
+	f = newSchedulingFixture(t, 1)
+	holder, waiter = f.submitRequired(1, 1), f.requireWaiting(f.submitRequired(int(testEpoch/2)+1, 1))
 	for age := range scarceIncreaseCount - 1 {
 		aborted := f.submitOperation(newTransaction(2+age), "", newRefund(1))
 		f.requireResult(aborted, succeeded)
 		f.table.Release(aborted.Transaction)
 	}
-	return f, holder, waiter, f.requireWaiting(f.submitOperation(newTransaction(10), "", newRefund(1)))
+	f.table.SetTime(testEpoch / 2)
+	return f, holder, waiter, f.requireWaiting(f.submitRefund(testEpoch / 2))
+}
+
+func (f *fixture) submitRefund(age clock.Timestamp) *testRequest {
+	return f.submitOperation(newTransaction(int(age)), "", newRefund(1))
 }
 
 func TestRefundWaitsOnlyForEarlierRequiredFailures(t *testing.T) {
@@ -47,42 +72,107 @@ func TestRefundWaitsOnlyForEarlierRequiredFailures(t *testing.T) {
 	f.requireResult(later, succeeded)
 }
 
-func TestScarceCounterAdmitsRefundsAtAnEpoch(t *testing.T) {
+func TestScarceCounterAdmitsRefundsDuringAnIntake(t *testing.T) {
 	f, holder, waiter, refund := newScarceFixture(t)
 	f.commitTransaction(holder.Transaction)
 	f.requireResult(waiter, txerror.OutOfBounds)
 	f.table.Release(waiter.Transaction)
 	f.table.SetTime(testEpoch - 1)
 	f.requireWaiting(refund)
-	// Its calls might not reach other shards before the epoch.
-	young := f.submitOperation(newTransaction(int(testEpoch-1)), "", newRefund(1))
 	f.table.SetTime(testEpoch)
 	f.requireResult(refund, succeeded)
-	f.requireWaiting(young)
-	late := f.submitOperation(newTransaction(11), "", newRefund(1))
+	epochs := f.table.Scarcity.Epochs
+	lastAge := testEpoch.Add(epochs.GetIntake()-epochs.GetRound()) - 1
+	f.table.SetTime(testEpoch + testEpoch/2)
+	late := f.submitRefund(lastAge)
 	f.requireResult(late, succeeded)
+	// Its calls might not reach other shards within the intake.
+	young := f.requireWaiting(f.submitRefund(lastAge + 1))
 	f.table.SetTime(2 * testEpoch)
 	f.requireResult(young, succeeded)
 	for _, request := range []*testRequest{refund, young, late} {
 		f.commitTransaction(request.Transaction)
 	}
-	f.table.SetTime(scarceEpochCount * testEpoch)
+	f.table.SetTime((scarceEpochCount + 1) * testEpoch)
 	if f.record.IsLocked() {
 		t.Error("the record stays locked after its scarcity")
 	}
 }
 
-func TestScarceCounterSkipsAnOddEpochForLongWaits(t *testing.T) {
-	f, _, _, refund := newScarceFixture(t)
-	f.table.SetTime(testEpoch)
+func TestIntakeWaitsForTheDecreasesOfThePreviousEpoch(t *testing.T) {
+	f, holder, waiter, refund := newScarceFixture(t)
+	f.advanceTime(testEpoch)
 	f.requireWaiting(refund)
-	f.table.SetTime(2 * testEpoch)
+	f.commitTransaction(holder.Transaction)
+	f.requireResult(waiter, txerror.OutOfBounds)
+	f.table.Release(waiter.Transaction)
+	f.advanceTime(testEpoch + testEpoch/20)
 	f.requireResult(refund, succeeded)
 }
 
+func TestPostponementOfAnIntakeIsBounded(t *testing.T) {
+	f, _, _, refund := newScarceFixture(t)
+	limit := testEpoch.Add(f.table.Scarcity.Epochs.GetMaxPostponement())
+	f.advanceTime(limit - 1)
+	f.requireWaiting(refund)
+	f.advanceTime(limit)
+	f.requireResult(refund, succeeded)
+}
+
+func (f *fixture) submitProbe(amount int64, followers protocol.Demand) *testRequest {
+	request := &testRequest{}
+	request.Access = Access{Transaction: newTransaction(math.MaxInt32), Record: &f.record, Operation: newWithdrawal(amount), Followers: &followers}
+	request.Operation.IsRequired = true
+	request.OnFinish = func() { request.isFinished = true }
+	if request.isFinished = f.table.Try(&request.Access); !request.isFinished {
+		f.table.Wait(&request.Request, 0, waitDeadline, &f.inquiries)
+	}
+	return request
+}
+
+func TestProbeTakesNoStock(t *testing.T) {
+	f := newSchedulingFixture(t, 5)
+	holder, probe := f.submitRequired(1, 2), f.submitProbe(1, protocol.Demand{})
+	f.requireResult(probe, succeeded)
+	if probe.Value.Counter != 3 || probe.HasWritten {
+		t.Errorf("the probe has the value %d and HasWritten %t, expected the lowest value 3 and no write", probe.Value.Counter, probe.HasWritten)
+	}
+	last := f.submitRequired(2, 3)
+	f.requireResult(last, succeeded)
+	undecided := f.requireWaiting(f.submitProbe(1, protocol.Demand{}))
+	f.commitTransaction(holder.Transaction)
+	f.commitTransaction(last.Transaction)
+	f.requireResult(undecided, txerror.OutOfBounds)
+	f.requireWaiting(f.submitRefund(3))
+}
+
+func TestContenderRatioFollowsSupplyAndDemand(t *testing.T) {
+	f := newSchedulingFixture(t, 0)
+	var failures []*testRequest
+	for age := range testMinProbedDecreases {
+		failures = append(failures, f.submitRequired(age, 1))
+	}
+	for _, failure := range failures {
+		f.table.Release(failure.Transaction)
+	}
+	runEpoch := func(epoch clock.Timestamp, refundAmount int64) {
+		f.table.SetTime(epoch * testEpoch)
+		f.table.Release(f.submitProbe(1, protocol.Demand{Count: 10_000, Amount: 10_000}).Transaction)
+		if refundAmount > 0 {
+			f.commitTransaction(f.submitOperation(newTransaction(0), "", newRefund(refundAmount)).Transaction)
+		}
+	}
+	for epoch, refundAmount := range []int64{0, 400, 100_000, 0} {
+		runEpoch(clock.Timestamp(epoch), refundAmount)
+	}
+	// The supply of the third report is the refund, and twice the stock that it has left.
+	if ratios := f.contenderRatios; len(ratios) != 4 || ratios[0] != 1 || ratios[1] != 0 || ratios[2] < 0.16 || ratios[2] > 0.2 || ratios[3] != 1 {
+		t.Errorf("the contender ratios are %v, expected 1 without an estimate, 0 without supply, about 0.18, and 1 after a restock", ratios)
+	}
+}
+
 func TestScarceCounterPreemptsOnlyDisplacedHolders(t *testing.T) {
-	f := newFixture(t, 3)
-	f.table.EpochPeriod = time.Duration(testEpoch)
+	f := newSchedulingFixture(t, 3)
 	served, displaced := f.submitRequired(2, 1), f.submitRequired(3, 2)
 	f.table.Prepare(served.Transaction, 0)
 	f.table.Prepare(displaced.Transaction, 0)
@@ -95,14 +185,13 @@ func TestScarceCounterPreemptsOnlyDisplacedHolders(t *testing.T) {
 	if urgencies[displaced.Transaction] != protocol.UrgencyPreempt || urgencies[served.Transaction] == protocol.UrgencyPreempt {
 		t.Errorf("questions = %v, expected a preemption of only the holder of age 3", urgencies)
 	}
-	if len(f.inquiries.notified) != 1 {
-		t.Errorf("scarcity reports = %v, expected one for the only coordinator", f.inquiries.notified)
+	if len(f.contenderRatios) != 1 {
+		t.Errorf("scarcity reports = %v, expected one for the only coordinator", f.contenderRatios)
 	}
 }
 
 func TestDisplacingWaiterCollectsSeparateReleases(t *testing.T) {
-	f := newFixture(t, 2)
-	f.table.EpochPeriod = time.Duration(testEpoch)
+	f := newSchedulingFixture(t, 2)
 	first, second, large := f.submitRequired(2, 1), f.submitRequired(3, 1), f.submitRequired(1, 2)
 	for age := range scarceWaiterCount {
 		f.submitRequired(10+age, 1)
@@ -208,7 +297,7 @@ func TestOldTransactionsLateRefundWaitsForTheNextEpoch(t *testing.T) {
 	waiter := f.requireWaiting(f.submitRequired(30, 1))
 	doomed := f.requireWaiting(f.submitRequired(31, 1))
 	retry := newTransaction(11)
-	retry.CalledAt = testEpoch + 1
+	retry.CalledAt = testEpoch.Add(f.table.Scarcity.Epochs.GetIntake())
 	late := f.requireWaiting(f.submitOperation(retry, "", newRefund(1)))
 	f.commitTransaction(refund.Transaction)
 	f.requireResult(waiter, succeeded)
@@ -219,16 +308,22 @@ func TestOldTransactionsLateRefundWaitsForTheNextEpoch(t *testing.T) {
 	f.requireResult(late, succeeded)
 }
 
-func TestTimeoutInALongQueueHasARetryHint(t *testing.T) {
-	for waiterCount, expected := range map[int]time.Duration{scarceWaiterCount: 0, longQueueWaiterCount: fullQueueRetryAfter} {
-		f, _, waiter, _ := newScarceFixture(t)
-		for index := range waiterCount {
-			f.submitRequired(30+index, 1)
-		}
-		f.table.Inspect(waiter.deadline, &f.inquiries)
-		f.requireResult(waiter, txerror.Conflict)
-		if waiter.Err.RetryAfter != expected {
-			t.Errorf("the retry hint among %d waiters is %s, expected %s", waiterCount, waiter.Err.RetryAfter, expected)
-		}
+func TestRequiredDecreaseOfScarceCounterEndsAsOversubscribed(t *testing.T) {
+	f, _, _, _ := newScarceFixture(t)
+	required := f.requireWaiting(f.submitRequired(30, 1))
+	optional := f.requireWaiting(f.submitOperation(newTransaction(31), "", newWithdrawal(1)))
+	timeout := clock.Timestamp(f.table.Scarcity.Epochs.GetTimeout())
+	f.table.Inspect(timeout-1, &f.inquiries)
+	f.requireWaiting(required)
+	f.table.Inspect(timeout, &f.inquiries)
+	f.requireResult(required, txerror.Conflict)
+	if required.Err.Reason != protocol.ReasonOversubscribed || !strings.Contains(required.Err.Message, `"counter"`) {
+		t.Errorf("the error is %+v, expected the reason oversubscribed and the record's name", *required.Err)
+	}
+	f.requireWaiting(optional)
+	f.table.Inspect(waitDeadline, &f.inquiries)
+	f.requireResult(optional, txerror.Conflict)
+	if optional.Err.Reason != "" {
+		t.Errorf("the decrease that is not required has the reason %q, expected none", optional.Err.Reason)
 	}
 }

@@ -1,8 +1,6 @@
 package lock
 
 import (
-	"time"
-
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -29,9 +27,8 @@ type Table struct {
 	IsExpired func(key protocol.Key) bool
 	// IsBelowPendingFloor, unless nil, is the same for a floor that another transaction has written, and that is not yet applied.
 	IsBelowPendingFloor func(key protocol.Key, t *Transaction) bool
-	// EpochPeriod is the interval at which a scarce counter admits increases. With 0, no counter becomes scarce.
-	EpochPeriod time.Duration
-	// now is the argument of the last SetTime, and epochStart the last multiple of EpochPeriod up to it.
+	Scarcity            ScarcityConfig
+	// now is the argument of the last SetTime, and epochStart the start of its epoch.
 	now, epochStart clock.Timestamp
 	// sweeps has the transactions for which IsSweeping is true.
 	sweeps container.List[*Transaction]

@@ -20,8 +20,6 @@ const (
 	// maxWaiters bounds the waiters of one record. fullQueueRetryAfter is the retry hint of a further request.
 	maxWaiters          = 16384
 	fullQueueRetryAfter = time.Second
-	// A timeout among longQueueWaiterCount waiters of a scarce counter has that hint too. Retries would double its load.
-	longQueueWaiterCount = 1024
 )
 
 // Request is an Access that waits.
@@ -62,20 +60,16 @@ type Inquirer interface {
 	AskAncestor(request *Request, owner ident.Path)
 	// AskToSkip asks the coordinator of owner whether its lock may be skipped. number is for Table.HandleSkipAnswer.
 	AskToSkip(owner protocol.ActivityID, number uint64)
-	// ReportWait tells the coordinator of request that it waits for a counter.
-	ReportWait(request *Request, isScarce bool)
 }
 
 // Wait queues a request for which Try has just returned false. It fails with a conflict at deadline.
 func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquirer Inquirer) {
 	locks := table.getLocks(request.Record)
-	if locks.waitQueue == nil {
-		locks.waitQueue = &waitQueue{}
+	table.ensureWaitQueue(locks)
+	if locks.isScarce() && request.Operation.IsRequiredDecrease() {
+		deadline = min(deadline, now.Add(table.Scarcity.Epochs.GetTimeout()))
 	}
 	request.since, request.deadline, request.isQueued, request.inquirer = now, deadline, true, inquirer
-	if !locks.contendedLink.IsLinked() {
-		table.contended.PushBack(&locks.contendedLink, locks)
-	}
 	// The two have separate bounds, so that a rush of decreases refuses no increase.
 	if request.isDeferred && locks.deferred.GetLength() < maxWaiters {
 		request.admissionTime = table.getAdmissionTime(request.Transaction)
@@ -84,7 +78,7 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 		return
 	}
 	if request.isDeferred || locks.waiters.count >= maxWaiters {
-		request.isQueued, request.Err = false, table.newConflict(&request.Access, "has "+strconv.Itoa(maxWaiters)+" waiters")
+		request.isQueued, request.Err = false, table.newWaitError(request, "has "+strconv.Itoa(maxWaiters)+" waiters")
 		request.Err.RetryAfter = fullQueueRetryAfter
 		table.finished.PushBack(&request.listLink, request)
 		return
@@ -99,6 +93,13 @@ func (table *Table) Wait(request *Request, now, deadline clock.Timestamp, inquir
 	request.querySibling(now)
 	table.addSkipQuery(request, now)
 	locks.questionEarlierAttempt(request.Transaction, now, inquirer)
+}
+
+func (table *Table) ensureWaitQueue(locks *recordLocks) {
+	if locks.waitQueue == nil {
+		locks.waitQueue = &waitQueue{}
+		table.contended.PushBack(&locks.contendedLink, locks)
+	}
 }
 
 // Cancel withdraws request, whose OnFinish is then not called. It reports false if the request has
@@ -152,6 +153,10 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.repeatSkipQueries(now)
 	table.dropImpliedLocks()
 	for locks := range table.contended.Iterate() {
+		table.admitDueIncreases(locks)
+		if locks.waitQueue == nil {
+			continue
+		}
 		// The oldest waiter is the one that may preempt the most holders. Its delay counts from when it became
 		// the oldest, or else a long queue would preempt each holder as soon as that has left the queue.
 		oldest := locks.waiters.getOldest()
@@ -163,7 +168,7 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 		}
 		if delay := now.Sub(oldest.oldestSince); delay >= questionDelay {
 			// The waiters of a scarce counter wait for an epoch in any case.
-			mayPreempt := !locks.isScarce() || delay >= 2*table.EpochPeriod
+			mayPreempt := !locks.isScarce() || delay >= table.Scarcity.Epochs.Period
 			locks.questionHolders(oldest.Transaction, mayPreempt, now, inquirer)
 		}
 		if locks.isScarce() {
@@ -180,10 +185,7 @@ func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
 	isDue := func(waiters *waiterSummary) bool { return waiters.hasHolder || now >= waiters.deadline }
 	for request := range locks.waiters.iterateWaiters(isDue) {
 		if now >= request.deadline {
-			request.Err = table.newConflict(&request.Access, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
-			if locks.isScarce() && initialCount >= longQueueWaiterCount {
-				request.Err.RetryAfter = fullQueueRetryAfter
-			}
+			request.Err = table.newWaitError(request, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
 			table.claimRecord(&request.Access)
 			table.finishWaiter(request)
 		} else if now.Sub(request.queriedAt) >= questionDelay {

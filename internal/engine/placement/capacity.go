@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxSpeedRatio bounds how much faster a successor is expected to be. A shard's messages may be costly on any machine.
+	// maxSpeedRatio bounds how much faster a successor is expected to be. A shard's calls may be costly on any machine.
 	maxSpeedRatio = 2
 	// overloadMoveInterval lets the reports show the effect of one move before the next.
 	overloadMoveInterval = 2 * time.Second
@@ -31,9 +31,9 @@ type overloadState struct {
 // predictUtilization returns the ShardUtilization of target after it has taken one of the shards of source.
 func (p *Planner) predictUtilization(source, target *health.Report) float64 {
 	added, share := source.ShardUtilization, 1/float64(p.shardCount)
-	// Most of an idle executor's time is not spent on messages.
-	if target.ShardMessageRate > share*source.ShardMessageRate/4 {
-		added = max(target.ShardUtilization*source.ShardMessageRate/target.ShardMessageRate, added/maxSpeedRatio)
+	// Most of an idle executor's time is not spent on calls. Other messages, such as queries for a leader, cost much less.
+	if target.ShardCallRate > share*source.ShardCallRate/4 {
+		added = max(target.ShardUtilization*source.ShardCallRate/target.ShardCallRate, added/maxSpeedRatio)
 	}
 	return target.ShardUtilization + share*added
 }

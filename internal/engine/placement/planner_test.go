@@ -160,7 +160,7 @@ func TestDistantFollowerGetsNoShard(t *testing.T) {
 }
 
 func newReport(cause health.Cause, utilization, rate float64) health.Report {
-	return health.Report{SlowCause: cause, ShardUtilization: utilization, ShardMessageRate: rate}
+	return health.Report{SlowCause: cause, ShardUtilization: utilization, ShardCallRate: rate}
 }
 
 func TestSlowNodeCountsTheSuccessorsLoad(t *testing.T) {

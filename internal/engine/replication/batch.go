@@ -64,9 +64,7 @@ func Read(env *environment.Environment, data []byte, apply func(kind byte, r *wi
 	reading := protocol.GetTimestamp(r)
 	env.Clock.MergeDurable(reading)
 	env.Revocations.Merge(r)
-	// An entry has left the cache while it was replicated.
-	for readAhead := prefetch.NewReadAhead(r.Data); r.HasMore(); {
-		readAhead.AdvanceWindow(len(r.Data))
+	for r.HasMore() {
 		apply(r.GetByte(), r, reading)
 	}
 	if r.Err != nil {

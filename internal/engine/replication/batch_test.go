@@ -69,7 +69,8 @@ func TestRevocationsPrecedeRecords(t *testing.T) {
 	for name, data := range map[string][]byte{"entry": leader.Proposals[0], "checkpoint": checkpoint.Data} {
 		follower, isFenced := environmenttest.NewNode(t, 2, 2), false
 		_, err := Read(&follower.Environment, data, func(_ byte, r *wire.Reader, _ clock.Timestamp) {
-			isFenced = follower.Revocations.Covers(ident.TransactionID{Coordinator: environmenttest.Coordinator, Term: 1}) && follower.Clock.GetNow() == leader.Clock.GetNow()
+			isFenced = follower.Revocations.Covers(ident.TransactionID{Coordinator: environmenttest.Coordinator, Term: 1}) &&
+				follower.Clock.GetNow() == leader.Clock.GetNow()
 			r.Data = nil
 		})
 		if err != nil || !isFenced {

@@ -32,6 +32,9 @@ type versioned struct {
 	version uint64
 }
 
+// Counts has the numbers of the revocations of one coordinator that expire.
+type Counts struct{ Singles, Partials int }
+
 // Set is a node's revocations, numbered in the order in which it learned them.
 type Set struct {
 	clock    *clock.Clock
@@ -40,6 +43,7 @@ type Set struct {
 	singles  map[ident.TransactionID]struct{}
 	partials partialIndex
 	entries  []versioned
+	counts   map[ident.GroupID]Counts
 	version  uint64
 	// filter has the bit of each ID in entries. It saves nearly every fence check the lookups in singles and partials.
 	filter [filterWordCount]uint64
@@ -58,7 +62,8 @@ func (s *Set) mayContain(id ident.TransactionID) bool {
 
 // NewSet returns an empty set for group IDs up to groupCount. onRevoke receives each new revocation.
 func NewSet(fenceClock *clock.Clock, groupCount int, onRevoke func(Revocation)) *Set {
-	return &Set{clock: fenceClock, onRevoke: onRevoke, minTerms: make([]uint32, groupCount+1), singles: map[ident.TransactionID]struct{}{}}
+	return &Set{clock: fenceClock, onRevoke: onRevoke, minTerms: make([]uint32, groupCount+1),
+		singles: map[ident.TransactionID]struct{}{}, counts: map[ident.GroupID]Counts{}}
 }
 
 // SetGroupCount raises the groupCount of NewSet.
@@ -105,6 +110,7 @@ func (s *Set) Add(revocation Revocation) {
 		s.singles[id] = struct{}{}
 		s.addToFilter(id)
 	}
+	s.updateCounts(revocation, 1)
 	s.version++
 	s.entries = append(s.entries, versioned{Revocation: revocation, version: s.version})
 	s.onRevoke(revocation)
@@ -124,6 +130,7 @@ func (s *Set) removeIf(isObsolete func(Revocation) bool) {
 		if !isObsolete(entry.Revocation) {
 			return false
 		}
+		s.updateCounts(entry.Revocation, -1)
 		if entry.IsPartial() {
 			s.partials.removeRevocation(entry.Revocation)
 		} else {
@@ -136,6 +143,21 @@ func (s *Set) removeIf(isObsolete func(Revocation) bool) {
 		s.addToFilter(s.entries[index].Transaction)
 	}
 }
+
+func (s *Set) updateCounts(revocation Revocation, change int) {
+	id := revocation.Transaction
+	counts := s.counts[id.Coordinator]
+	switch {
+	case revocation.IsPartial():
+		counts.Partials += change
+	case id.Sequence != 0:
+		counts.Singles += change
+	}
+	s.counts[id.Coordinator] = counts
+}
+
+// GetCounts returns the revocations of the transactions of coordinator.
+func (s *Set) GetCounts(coordinator ident.GroupID) Counts { return s.counts[coordinator] }
 
 func (s *Set) addToFilter(id ident.TransactionID) {
 	word, mask := s.getFilterBit(id)
@@ -189,7 +211,8 @@ func (s *Set) Merge(r *wire.Reader) {
 		} else if revocation.IsPartial() {
 			r.Fail()
 		}
-		if coordinator := revocation.Transaction.Coordinator; r.Err != nil || coordinator == 0 || int(coordinator) > max(len(s.minTerms)-1, topology.MaxGroupCount) {
+		if coordinator := revocation.Transaction.Coordinator; r.Err != nil || coordinator == 0 ||
+			int(coordinator) > max(len(s.minTerms)-1, topology.MaxGroupCount) {
 			r.Fail()
 			return
 		}

@@ -48,7 +48,8 @@ func TestTermRevocationCoversEarlierTermsAndNeverExpires(t *testing.T) {
 	}
 	s.clock.Merge(clock.Never - 1)
 	s.RemoveExpired()
-	for id, expected := range map[ident.TransactionID]bool{newID(2, 2, 7): true, newID(2, 1, 9): true, newID(2, 3, 1): false, newID(4, 1, 1): false, newID(0, 1, 1): false} {
+	for id, expected := range map[ident.TransactionID]bool{newID(2, 2, 7): true, newID(2, 1, 9): true,
+		newID(2, 3, 1): false, newID(4, 1, 1): false, newID(0, 1, 1): false} {
 		if s.Covers(id) != expected {
 			t.Errorf("Covers(%s) is %t", id, !expected)
 		}

@@ -13,9 +13,9 @@ import (
 type Wait struct {
 	lock.Request
 	snapshotWait
-	// writers is the result of Residency.GetWriters.
+	// writers is the result of ActivityRegistration.GetWriters.
 	writers *ident.GroupSet
-	// SharesTimeout makes a wait for a lock end with the timeout of the residency's first one.
+	// SharesTimeout makes a wait for a lock end with the timeout of the registration's first one.
 	SharesTimeout bool
 	// load is nil unless the operation waits for the store.
 	load *loadWaiter
@@ -23,7 +23,11 @@ type Wait struct {
 
 // Try executes access, of which the caller sets Path and Operation, and reports whether it has a
 // result. Otherwise the caller passes it to Wait. timestamp is that of a snapshot transaction.
-func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
+func (r *ActivityRegistration) Try(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
+	if !r.leader.ownsKey(access.Operation.Key) {
+		access.Err = ErrMoved
+		return true
+	}
 	access.Record = r.leader.requestRecord(access.Operation.Key, readInBackground)
 	if access.Record.IsUnloaded {
 		return false
@@ -36,10 +40,13 @@ func (r *Residency) Try(access *lock.Access, timestamp clock.Timestamp) (isFinis
 }
 
 // executeAccess is Try for an access whose record is loaded.
-func (r *Residency) executeAccess(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
+func (r *ActivityRegistration) executeAccess(access *lock.Access, timestamp clock.Timestamp) (isFinished bool) {
 	l := r.leader
 	if r.transaction == nil {
 		return l.readSnapshot(r.GetWriters(), access, timestamp)
+	}
+	if l.isFrozen(access.Operation.Key) {
+		return false
 	}
 	access.Transaction = &r.transaction.Transaction
 	l.promoteForAccess(access)
@@ -51,8 +58,12 @@ func (r *Residency) executeAccess(access *lock.Access, timestamp clock.Timestamp
 }
 
 // Wait continues an access for which Try has just returned false. The caller sets wait.Access and wait.OnFinish.
-func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
+func (r *ActivityRegistration) Wait(wait *Wait, timestamp clock.Timestamp) {
 	l := r.leader
+	if r.isFrozen(wait.Operation.Key) {
+		r.waitForDrain(wait)
+		return
+	}
 	if wait.Record.IsUnloaded {
 		r.awaitedLoadCount++
 		wait.load = l.waitForLoad(wait.Record, func() { r.repeatAccess(wait, timestamp) })
@@ -73,7 +84,7 @@ func (r *Residency) Wait(wait *Wait, timestamp clock.Timestamp) {
 }
 
 // Cancel withdraws wait, whose OnFinish is then not called. It reports false if wait already has its result.
-func (r *Residency) Cancel(wait *Wait) bool {
+func (r *ActivityRegistration) Cancel(wait *Wait) bool {
 	if wait.IsLoading() {
 		wait.load.onLoad, wait.load = nil, nil
 		return true
@@ -92,11 +103,6 @@ func (i *inquirer) AskCoordinator(holder *lock.Transaction, urgency protocol.Urg
 	i.origins[holder.ID.Coordinator].queueQuestion(holder.ID, urgency)
 }
 
-func (i *inquirer) ReportWait(request *lock.Request, isScarce bool) {
-	id := request.Transaction.ID
-	i.env.SendToLeader(id.Coordinator, &protocol.CounterWait{Transaction: id, Shard: i.replica.group, Key: request.Record.Key, IsScarce: isScarce})
-}
-
 func (i *inquirer) AskAncestor(request *lock.Request, owner ident.Path) {
 	ancestor := protocol.ActivityID{Transaction: request.Transaction.ID, Path: owner.GetCommonAncestor(request.Path)}
 	for r := range i.transactions.Get(ancestor.Transaction).residents.Iterate() {
@@ -104,6 +110,13 @@ func (i *inquirer) AskAncestor(request *lock.Request, owner ident.Path) {
 			i.env.Links.Send(node, &protocol.AncestorQuery{Ancestor: ancestor, Shard: i.replica.group, Owner: owner, Waiter: request.Path})
 			return
 		}
+	}
+}
+
+func (l *Leader) reportScarcity(caller ident.NodeID, message protocol.ScarceCounter) {
+	if caller != 0 {
+		message.Shard = l.replica.group
+		l.env.Links.Send(caller, &message)
 	}
 }
 

@@ -28,7 +28,7 @@ func BenchmarkSnapshotRead(b *testing.B) {
 				l.table.Try(&lock.Access{Transaction: &t.Transaction, Record: l.loadRecord(key), Operation: add})
 				l.table.Prepare(&t.Transaction, l.env.Clock.Tick())
 			}
-			reader, o, timestamp, finishedCount := &Residency{leader: l}, l.getOrigin(id.Coordinator), l.env.Clock.Tick(), 0
+			reader, o, timestamp, finishedCount := &ActivityRegistration{leader: l}, l.getOrigin(id.Coordinator), l.env.Clock.Tick(), 0
 			var wait Wait
 			wait.Operation, wait.OnFinish = protocol.Operation{Kind: protocol.OperationGet, Key: key}, func() { finishedCount++ }
 			b.ReportAllocs()

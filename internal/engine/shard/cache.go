@@ -164,7 +164,7 @@ func (l *Leader) requestRecord(key protocol.Key, mode readMode) *lock.Record {
 		if record.IsUnloaded {
 			l.loadValue(&record.Record, mode)
 		}
-		l.markIfIndexed(&record.Record)
+		l.markRecord(&record.Record)
 		l.stepBytes += len(record.Value.Bytes)
 		// An insertion reads the absent record and then writes it, which predicts no later use.
 		if record.Value.Kind != protocol.ValueAbsent {
@@ -177,7 +177,7 @@ func (l *Leader) requestRecord(key protocol.Key, mode readMode) *lock.Record {
 	}
 	reference := c.addRecord(key, hash)
 	record := &c.getRecord(reference).Record
-	l.markIfIndexed(record)
+	l.markRecord(record)
 	l.loadValue(record, mode)
 	if !record.IsUnloaded && record.Value.Kind == protocol.ValueAbsent {
 		c.beginProbation(reference, l.env.Clock.GetNow())
@@ -193,7 +193,7 @@ func (l *Leader) findOrAddUnloaded(key protocol.Key) *lock.Record {
 		reference = c.addRecord(key, hash)
 	}
 	record := &c.getRecord(reference).Record
-	l.markIfIndexed(record)
+	l.markRecord(record)
 	return record
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // AddCallee records that a tracked activity is about to call shard (rule F8).
-func (r *Residency) AddCallee(shard ident.GroupID) {
+func (r *ActivityRegistration) AddCallee(shard ident.GroupID) {
 	t := r.transaction
 	long := t.getLongState()
 	if long.calleeCounts == nil {
@@ -26,7 +26,7 @@ func (r *Residency) AddCallee(shard ident.GroupID) {
 }
 
 // RemoveCallee undoes the AddCallee of a call that has passed no data.
-func (r *Residency) RemoveCallee(shard ident.GroupID) {
+func (r *ActivityRegistration) RemoveCallee(shard ident.GroupID) {
 	if r.transaction == nil || r.transaction.long == nil || r.transaction.long.calleeCounts[shard] == 0 {
 		return
 	}

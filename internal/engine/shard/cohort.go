@@ -13,7 +13,7 @@ type cohort struct {
 	term    uint32
 	round   uint64
 	release clock.Timestamp
-	// callers has the members with callees, and others the rest, so that a round does not visit them.
+	// callers has the members with callees or split targets, and others the rest, so that a round does not visit them.
 	callers, others container.List[*transaction]
 	// unnamed has the members that the full round in progress has not named yet.
 	unnamed container.List[*transaction]
@@ -22,7 +22,7 @@ type cohort struct {
 func (c *cohort) addMember(t *transaction) {
 	switch long := t.getLongState(); {
 	case long.isUnnamed:
-	case long.callees != nil:
+	case long.callees != nil || long.splitTargets != nil:
 		c.callers.PushBack(&long.memberLink, t)
 	default:
 		c.others.PushBack(&long.memberLink, t)
@@ -32,6 +32,20 @@ func (c *cohort) addMember(t *transaction) {
 func (c *cohort) markUnnamed(t *transaction) {
 	t.long.isUnnamed = true
 	c.unnamed.PushBack(&t.long.memberLink, t)
+}
+
+// canApplyRound is false after a gap, and for a full round that a later one has overtaken. That round would remove a member
+// which has joined since, and whose call may still be in flight with an earlier release time than the acknowledged one.
+func (c *cohort) canApplyRound(message *protocol.Extend) bool {
+	switch {
+	case !message.IsFull:
+		return message.Term == c.term && message.Round == c.round+1
+	case c.term == 0:
+		// The log has no round numbers, but the release time rises with each round.
+		return message.Release >= c.release || c.callers.GetLength()+c.others.GetLength() == 0
+	default:
+		return message.Term != c.term || message.Round >= c.round
+	}
 }
 
 // removeMember fixes the release time of t at its current value.
@@ -46,7 +60,7 @@ func (l *Leader) removeMember(t *transaction) {
 // extensionRound is a round from its arrival to its acknowledgement. It is applied in steps, and only the last
 // raises the cohort's release time, so an unfinished round is no more than a late message.
 type extensionRound struct {
-	origin *origin
+	origin *coordinatorState
 	from   ident.NodeID
 	// message has the elements that are not applied yet.
 	message   protocol.Extend
@@ -64,7 +78,8 @@ func (r *extensionRound) getID(sequence uint64) ident.TransactionID {
 // of the inherited lease, within which an earlier leader expires locks at the release times that it has.
 func (l *Leader) HandleExtend(from ident.NodeID, message *protocol.Extend) {
 	l.rounds.Push(&extensionRound{origin: l.getOrigin(message.Coordinator), from: from, message: *message,
-		ack: protocol.ExtendAck{Pair: message.Pair, Term: message.Term, Round: message.Round, Release: message.Release}})
+		ack: protocol.ExtendAck{Pair: message.Pair, Term: message.Term, Round: message.Round, Release: message.Release,
+			IsFull: message.IsFull}})
 	l.advanceRounds()
 }
 
@@ -83,7 +98,7 @@ func (l *Leader) continueRound(r *extensionRound) (isFinished bool) {
 	if l.env.Revocations.Covers(r.getID(0)) {
 		return true
 	}
-	if !r.isStarted && !message.IsFull && (message.Term != c.term || message.Round != c.round+1) {
+	if !r.isStarted && !c.canApplyRound(message) {
 		r.ack.HasGap = true
 		r.HandleDurable()
 		return true
@@ -138,7 +153,8 @@ func (l *Leader) finishRound(r *extensionRound) {
 	c.term, c.round, c.release = message.Term, message.Round, max(c.release, message.Release)
 	putCoordinatorTime(l.batcher.BeginRecord(recordCohort), r.origin.coordinator, c.release)
 	for t := range c.callers.Iterate() {
-		r.ack.Callees = append(r.ack.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees()})
+		r.ack.Callees = append(r.ack.Callees, protocol.MemberCallees{Sequence: t.ID.Sequence, Shards: t.getCallees(),
+			SplitTargets: t.getSplitTargets()})
 	}
 	l.waitDurable(durableWait{batch: l.batcher.GetOpenBatch(), waiter: r})
 }

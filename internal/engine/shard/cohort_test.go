@@ -42,3 +42,40 @@ func TestCalleeKeepsUnnamedMember(t *testing.T) {
 		t.Errorf("the omitted member has the release time %d, expected %d", actual, firstRelease)
 	}
 }
+
+// requireMemberSurvivesLateRound enrols a transaction without a lock in round 2, calls interpose, and then delivers round 1.
+func requireMemberSurvivesLateRound(t *testing.T, interpose func(*testReplica)) {
+	r := newTestReplica(t, nil)
+	r.BecomeLeader(1)
+	r.commitProposals()
+	first := protocol.Extend{Pair: protocol.Pair{Coordinator: testID.Coordinator, Shard: r.group}, Term: testID.Term, Round: 1,
+		Release: r.node.Clock.GetNow().Add(time.Minute), IsFull: true}
+	second := first
+	second.Round, second.Release, second.Joins = 2, first.Release.Add(time.Second), []uint64{testID.Sequence}
+	r.leader.HandleExtend(r.node.Self, &second)
+	r.commitProposals()
+	interpose(r)
+	if r.leader.transactions.Get(testID) == nil {
+		t.Fatal("setup: round 2 has not enrolled the transaction")
+	}
+	r.leader.HandleExtend(r.node.Self, &first)
+	r.commitProposals()
+	if actual := r.leader.getTransaction(testID, first.Release).getRelease(); actual < second.Release {
+		t.Errorf("a late call gets the release time %d, below the acknowledged %d", actual, second.Release)
+	}
+}
+
+func TestLateFullRoundRemovesMember(t *testing.T) {
+	requireMemberSurvivesLateRound(t, func(*testReplica) {})
+}
+
+func TestLateFullRoundReachesSuccessor(t *testing.T) {
+	requireMemberSurvivesLateRound(t, func(r *testReplica) {
+		r.StepDown()
+		r.BecomeLeader(2)
+		for r.RestoreLocks() {
+			r.applyProposals()
+		}
+		r.commitProposals()
+	})
+}

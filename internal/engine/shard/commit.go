@@ -22,7 +22,7 @@ type pendingCommit struct {
 	transaction *transaction
 	timestamp   clock.Timestamp
 	decision    lock.Decision
-	// closed is origin.closed at the arrival of the commit.
+	// closed is coordinatorState.closed at the arrival of the commit.
 	closed                 clock.Timestamp
 	originLink, leaderLink container.Link[*pendingCommit]
 }
@@ -33,6 +33,10 @@ func (l *Leader) commitTransaction(t *transaction, commit *protocol.Commit) {
 		return
 	}
 	t.evictResidents(txerror.Aborted)
+	if replacement := commit.Replacement; replacement != nil && !l.env.Topology.IsSplitFrom(l.replica.group, replacement.Shard) {
+		// The sender did not know this shard's origin.
+		commit.Replacement = nil
+	}
 	// Each record of a restored transaction may need a read from the store.
 	if t.isRestored || !l.table.Budget.CanAfford(t.GetCommitUnits()) {
 		l.queueCommit(t, commit)
@@ -53,6 +57,9 @@ func (l *Leader) recordChange(record *lock.Record, previous protocol.Value, isDe
 	invariant.Check(timestamp <= now, "the clock has merged a commit's timestamp before the commit is installed")
 	l.versions.addVersion(record, previous, isDelta, coordinator, timestamp, now)
 	l.cache.handleWrite(record, previous, now)
+	if l.split.copy != nil {
+		l.trackChange(record)
+	}
 }
 
 func (l *Leader) queueCommit(t *transaction, commit *protocol.Commit) {

@@ -38,14 +38,14 @@ const (
 // trafficCall is a called activity that replies once its locks are committed.
 type trafficCall struct {
 	Resident
-	residency Residency
-	shard     *trafficShard
+	registration ActivityRegistration
+	shard        *trafficShard
 }
 
 func (*trafficCall) Start() {}
 
 func (c *trafficCall) HandleDurable() {
-	c.residency.Leave()
+	c.registration.Leave()
 	c.shard.calls.Put(c)
 }
 
@@ -182,9 +182,9 @@ func (s *trafficShard) deliverCalls(frame *trafficFrame, c *trafficCoordinator, 
 func (s *trafficShard) runWrite(access *lock.Access, hint CallHint) {
 	call, now := s.calls.Get(), s.node.Clock.GetNow()
 	call.shard = s
-	s.leader.Admit(&call.residency, call, &protocol.Call{Activity: protocol.ActivityID{Transaction: hint.Transaction}, Age: now, Release: now.Add(3 * time.Second)})
+	s.leader.Admit(&call.registration, call, &protocol.Call{Activity: protocol.ActivityID{Transaction: hint.Transaction}, Age: now, Release: now.Add(3 * time.Second)})
 	execute := func(operation protocol.Operation) {
-		if *access = (lock.Access{Path: "\x01", Operation: operation}); !call.residency.Try(access, 0) || access.Err != nil {
+		if *access = (lock.Access{Path: "\x01", Operation: operation}); !call.registration.Try(access, 0) || access.Err != nil {
 			s.test.Fatalf("%+v waits or fails: %v", operation, access.Err)
 		}
 	}
@@ -198,12 +198,12 @@ func (s *trafficShard) runWrite(access *lock.Access, hint CallHint) {
 		}
 		execute(protocol.Operation{Kind: protocol.OperationAdd, Key: hint.Key, Delta: delta, Ceiling: math.MaxInt64})
 	}
-	call.residency.Prepare()
-	call.residency.WaitDurable(call)
+	call.registration.Prepare()
+	call.registration.WaitDurable(call)
 }
 
 func (s *trafficShard) runRead(access *lock.Access, key protocol.Key, delay time.Duration) {
-	reader, timestamp := Residency{leader: s.leader}, s.node.Clock.GetNow().Add(-delay)
+	reader, timestamp := ActivityRegistration{leader: s.leader}, s.node.Clock.GetNow().Add(-delay)
 	if *access = (lock.Access{Operation: protocol.Operation{Kind: protocol.OperationGet, Key: key}}); reader.Try(access, timestamp) {
 		s.checkRead(access)
 		return

@@ -6,10 +6,10 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// TryDirectReply ends the residency of a call that has succeeded, as if it had been a direct call: its locks become
+// TryDirectReply ends the registration of a call that has succeeded, as if it had been a direct call: its locks become
 // slots, it votes with hasWrites, and the leader sends its reply. That is possible if the transaction has nothing else at
 // the shard, and its locks are simple and not logged yet. Otherwise TryDirectReply has no effect.
-func (r *Residency) TryDirectReply(caller ident.NodeID, path ident.Path, hasWrites bool, result []byte, busyTime time.Duration) (isAccepted bool) {
+func (r *ActivityRegistration) TryDirectReply(caller ident.NodeID, path ident.Path, hasWrites bool, result []byte, busyTime time.Duration) (isAccepted bool) {
 	l, t := r.leader, r.transaction
 	if t == nil || r.isRemote || len(result) > maxSlotBytes || !t.canDemote() || t.HasMutations() != hasWrites {
 		return false

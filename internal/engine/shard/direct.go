@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -72,14 +72,17 @@ func (l *Leader) TryDirectCall(from ident.NodeID, call *protocol.Call) (isAccept
 		return false
 	case call.Flags&protocol.CallSnapshot != 0:
 		return l.tryDirectRead(from, call, access)
+	case access.Record.IsScarce():
+		// The operation probably waits or fails, and the table would count it again when an activity repeats it.
+		return false
 	default:
-		return l.tryDirectLock(from, call, access)
+		return !l.isFrozen(access.Operation.Key) && l.tryDirectLock(from, call, access)
 	}
 }
 
-// loadDirectRecord sets access.Record, and reports whether the operation is valid and its record is in memory.
+// loadDirectRecord sets access.Record, and reports whether the operation is valid and its record is owned and in memory.
 func (l *Leader) loadDirectRecord(access *lock.Access) (isLoaded bool) {
-	if access.Operation.Validate() != nil {
+	if access.Operation.Validate() != nil || !l.ownsKey(access.Operation.Key) {
 		return false
 	}
 	access.Record = l.requestRecord(access.Operation.Key, readInBackground)

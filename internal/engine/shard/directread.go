@@ -5,8 +5,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/prefetch"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -126,6 +126,11 @@ func (read *directRead) continueUnlessEnded(l *Leader) {
 func (read *directRead) prefetchReader() { prefetch.Value(read) }
 
 func (read *directRead) continueRead(l *Leader, timestamp clock.Timestamp) {
+	if !l.ownsKey(read.key) {
+		// The new owner would refuse the timestamp.
+		l.abortDirectRead(read, ErrMoved)
+		return
+	}
 	reads := &l.direct.reads
 	reads.writers = reads.writers[:0]
 	var writers *ident.GroupSet

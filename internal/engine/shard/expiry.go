@@ -30,7 +30,7 @@ func (s *termTransactions) isEmpty() bool {
 }
 
 // getTerm returns the list for a new transaction of term.
-func (o *origin) getTerm(term uint32) *termTransactions {
+func (o *coordinatorState) getTerm(term uint32) *termTransactions {
 	if o.lastTerm != nil && o.lastTerm.term == term {
 		return o.lastTerm
 	}
@@ -44,7 +44,7 @@ func (o *origin) getTerm(term uint32) *termTransactions {
 }
 
 // iterateTransactions yields the coordinator's transactions. The loop body must not end any.
-func (o *origin) iterateTransactions() iter.Seq[*transaction] {
+func (o *coordinatorState) iterateTransactions() iter.Seq[*transaction] {
 	return iterateTerms(o.terms...)
 }
 
@@ -90,7 +90,7 @@ func (t *transaction) startTimer() {
 	t.HandleTimer()
 }
 
-func (o *origin) stopTimers() {
+func (o *coordinatorState) stopTimers() {
 	for _, term := range o.terms {
 		term.timer.Stop()
 		for t := range term.timed.Iterate() {

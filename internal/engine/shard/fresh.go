@@ -7,19 +7,19 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// earlyCall is a call that waits for the clock. residency is nil once the call has left, because it may be recycled then.
-type earlyCall struct{ residency *Residency }
+// earlyCall is a call that waits for the clock. registration is nil once the call has left, because it may be recycled then.
+type earlyCall struct{ registration *ActivityRegistration }
 
 // admitFresh begins the read index of a call of a fresh snapshot (rule N1). It reports whether the call must wait
 // for the clock to reach timestamp. A merge of timestamp would advance all clocks by the margin of each snapshot.
-func (l *Leader) admitFresh(r *Residency, timestamp clock.Timestamp) (isEarly bool) {
+func (l *Leader) admitFresh(r *ActivityRegistration, timestamp clock.Timestamp) (isEarly bool) {
 	r.freshAt = max(timestamp, 1)
 	r.RequireReadIndex()
 	if timestamp <= l.env.Clock.GetNow() {
 		return false
 	}
 	l.early.PushBack(&r.leaderLink, r)
-	r.early = &earlyCall{residency: r}
+	r.early = &earlyCall{registration: r}
 	l.earlyCalls.Push(timestamp, r.early)
 	return true
 }
@@ -27,7 +27,7 @@ func (l *Leader) admitFresh(r *Residency, timestamp clock.Timestamp) (isEarly bo
 // releaseEarlyCalls moves the calls whose timestamps the clock has reached to l.deferred.
 func (l *Leader) releaseEarlyCalls() {
 	for l.earlyCalls.HasKeyUpTo(l.env.Clock.GetNow()) {
-		r := l.earlyCalls.Pop().residency
+		r := l.earlyCalls.Pop().registration
 		if r != nil {
 			l.deferred.PushBack(&r.leaderLink, r)
 		}
@@ -36,7 +36,7 @@ func (l *Leader) releaseEarlyCalls() {
 
 // GetWriters returns the coordinators that may have a commit which the resident's reads omit, or nil unless
 // the resident belongs to a fresh snapshot.
-func (r *Residency) GetWriters() *ident.GroupSet {
+func (r *ActivityRegistration) GetWriters() *ident.GroupSet {
 	if r.freshAt == 0 {
 		return nil
 	}

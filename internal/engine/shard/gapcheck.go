@@ -17,12 +17,16 @@ import (
 type gapCheck struct {
 	// received is the timestamp up to which the shard had begun to install commits before the check.
 	received clock.Timestamp
+	// copied is above every commit that the copy of a split had given the shard before the check, or 0. The coordinator
+	// has sent those commits only to the split's source, which may have lost them too.
+	copied clock.Timestamp
 	// lostCommitsFrom is the start of a gap with gap.LostCommits, or clock.Never.
 	lostCommitsFrom clock.Timestamp
 }
 
 // beginGapChecks follows each change of the topology, whose descriptors show the recoveries.
 func (l *Leader) beginGapChecks() {
+	l.detectLostSplit()
 	shardTerm := l.getDescriptor().MinTerm
 	for index := range l.env.Topology.Groups {
 		group := &l.env.Topology.Groups[index]
@@ -36,20 +40,41 @@ func (l *Leader) beginGapChecks() {
 	}
 }
 
+// detectLostSplit logs the ownership record of a split's target that owns its records only by the topology. After a
+// forced recovery it has then lost pages of the copy, and with them records of any age. The source no longer repeats them.
+func (l *Leader) detectLostSplit() {
+	if l.env.Topology.GetGroup(l.replica.group).Source == 0 || !l.IsAccepting() {
+		return
+	}
+	ownership := l.getOwnership()
+	if ownership.hasRecord || ownership.Epoch == 0 {
+		return
+	}
+	for _, group := range l.env.Topology.Groups {
+		if group.Role == topology.RoleCoordinator && l.getDescriptor().MinTerm != 0 {
+			l.getOrigin(group.ID).logGap(gap.LostRecords, 0, l.env.Clock.GetNow())
+		}
+	}
+	putRecordWrite(l.batcher.BeginRecords(), protocol.OwnershipKey, protocol.EncodeOwnership(ownership.Ownership))
+}
+
 func (l *Leader) getDescriptor() *topology.Descriptor {
 	return &l.env.Topology.GetGroup(l.replica.group).Descriptor
 }
 
-func (o *origin) isShardLossUnchecked() bool {
+func (o *coordinatorState) isShardLossUnchecked() bool {
 	return o.leader.getDescriptor().MinTerm > o.lastCheck.ShardTerm
 }
 
-func (o *origin) beginGapCheck() {
+func (o *coordinatorState) beginGapCheck() {
 	if o.check != nil {
 		return
 	}
 	replica := o.leader.replica
 	o.check = &gapCheck{received: max(o.closed, replica.received[o.coordinator]), lostCommitsFrom: clock.Never}
+	if split := &replica.splitLog; split.received.Target != 0 {
+		o.check.copied = split.cutAt
+	}
 	// An earlier leader may have logged the gap, and not finished the check.
 	if logged := replica.gaps.GetGap(o.coordinator); logged.Causes&gap.LostCommits != 0 {
 		o.check.lostCommitsFrom = logged.From
@@ -57,15 +82,15 @@ func (o *origin) beginGapCheck() {
 }
 
 // detectGaps precedes every other effect of message, so that no prefix of the log has one without the gap.
-func (o *origin) detectGaps(message *protocol.Outcomes) {
+func (o *coordinatorState) detectGaps(message *protocol.Outcomes) {
 	if message.Acked > o.closed || protocol.GetLastLossTerm(message.Losses) > o.lastCheck.CoordinatorTerm {
 		o.beginGapCheck()
 	}
 	if o.check == nil {
 		return
 	}
-	if from := o.findLostDecisions(message.Losses); o.check.received > from {
-		o.logGap(gap.LostDecisions, from, o.check.received)
+	if from, to := o.findLostDecisions(message.Losses), max(o.check.received, o.check.copied); to > from {
+		o.logGap(gap.LostDecisions, from, to)
 	}
 	if message.Acked > o.closed {
 		o.check.lostCommitsFrom = min(o.check.lostCommitsFrom, o.closed)
@@ -77,7 +102,7 @@ func (o *origin) detectGaps(message *protocol.Outcomes) {
 }
 
 // findLostDecisions returns the timestamp above which the unchecked losses may have decisions, or clock.Never.
-func (o *origin) findLostDecisions(losses []protocol.Loss) clock.Timestamp {
+func (o *coordinatorState) findLostDecisions(losses []protocol.Loss) clock.Timestamp {
 	from := clock.Never
 	for _, loss := range losses {
 		if loss.MinTerm > o.lastCheck.CoordinatorTerm {
@@ -89,9 +114,14 @@ func (o *origin) findLostDecisions(losses []protocol.Loss) clock.Timestamp {
 
 // detectShardLoss reports each commit of an earlier generation that the shard's log had not received. An intent does
 // not exempt it, because a later call of its transaction may have been lost.
-func (o *origin) detectShardLoss(message *protocol.Outcomes) {
-	if o.leader.getDescriptor().MayLackOldData() && o.check.received > 0 {
-		o.logGap(gap.LostRecords, 0, o.check.received)
+func (o *coordinatorState) detectShardLoss(message *protocol.Outcomes) {
+	l, lastInstalled := o.leader, o.check.received
+	if l.env.Topology.GetGroup(l.replica.group).Source != 0 && l.getOwnership().Epoch > 0 {
+		// The copy of a split has commits that the coordinator never sent to the target.
+		lastInstalled = l.env.Clock.GetNow()
+	}
+	if l.getDescriptor().MayLackOldData() && lastInstalled > 0 {
+		o.logGap(gap.LostRecords, 0, lastInstalled)
 	}
 	from, to := clock.Never, clock.Timestamp(0)
 	for _, commit := range message.Commits {
@@ -107,7 +137,7 @@ func (o *origin) detectShardLoss(message *protocol.Outcomes) {
 }
 
 // finishGapCheck follows the commits of message, and precedes the aborts that it causes.
-func (o *origin) finishGapCheck(message *protocol.Outcomes) {
+func (o *coordinatorState) finishGapCheck(message *protocol.Outcomes) {
 	if o.check == nil || !message.IsFromLeader || message.Term == 0 {
 		return
 	}
@@ -126,7 +156,7 @@ func (o *origin) finishGapCheck(message *protocol.Outcomes) {
 }
 
 // logAbortedIntents adds the prepared transactions below term to the gap. Each may have committed above from.
-func (o *origin) logAbortedIntents(from clock.Timestamp, term uint32) {
+func (o *coordinatorState) logAbortedIntents(from clock.Timestamp, term uint32) {
 	aborted := slices.DeleteFunc(slices.Collect(o.iterateTransactions()), func(t *transaction) bool {
 		return t.ID.Term >= term || !t.IsPrepared() || t.isCommitting
 	})
@@ -140,6 +170,6 @@ func (o *origin) logAbortedIntents(from clock.Timestamp, term uint32) {
 	}
 }
 
-func (o *origin) logGap(cause gap.Causes, from, to clock.Timestamp) {
+func (o *coordinatorState) logGap(cause gap.Causes, from, to clock.Timestamp) {
 	gap.PutGap(o.leader.beginGapRecord(recordGap), gap.Gap{Coordinator: o.coordinator, From: from, To: to, Causes: cause})
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"

@@ -57,9 +57,10 @@ func (s *Replica) GetGapReport() (report gap.Report, isLeader bool) {
 	if l == nil {
 		return report, false
 	}
-	isChecking := slices.ContainsFunc(l.originList, func(o *origin) bool { return o.check != nil })
+	isChecking := slices.ContainsFunc(l.originList, func(o *coordinatorState) bool { return o.check != nil })
+	ownership, _ := s.GetOwnership() // The first call reports the error.
 	return gap.Report{Shard: s.group, IsComplete: !isChecking && l.batcher.IsApplied(l.gapBatch),
-		Gaps: s.gaps.ListGaps(), Intents: s.gaps.ListIntents()}, true
+		Gaps: s.gaps.ListGaps(), Intents: s.gaps.ListIntents(), OwnershipEpoch: ownership.Epoch}, true
 }
 
 // DiscardGaps proposes the removal of the gaps. It has no effect unless the replica has a complete report, so that it

@@ -95,5 +95,5 @@ func (l *Leader) hasCommittableTransaction() (exists bool) {
 	l.transactions.Visit(func(_ ident.TransactionID, t **transaction) {
 		exists = exists || (*t).IsPrepared() || !(*t).IsInteractive
 	})
-	return exists || slices.ContainsFunc(l.originList, func(o *origin) bool { return o.slots.transactionCount > 0 })
+	return exists || slices.ContainsFunc(l.originList, func(o *coordinatorState) bool { return o.slots.transactionCount > 0 })
 }

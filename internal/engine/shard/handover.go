@@ -68,6 +68,7 @@ func (s *Replica) PrepareHandover() (isReady bool) {
 
 // stopServing leaves only calls that wait for the recordHandover or for an earlier entry.
 func (l *Leader) stopServing() {
+	l.endDrain()
 	l.announceRoute(&protocol.RouteInfo{Leader: l.replica.successor, Predecessor: l.env.Self})
 	l.refuseDirectReads()
 	for l.early.GetLength() > 0 {
@@ -99,6 +100,7 @@ func (s *Replica) CancelHandover() {
 	l.batcher.Resume()
 	l.proposeLease(l.env.Clock.GetNow().Add(l.env.Settings.Lease))
 	l.cancellationBatch = l.batcher.GetOpenBatch()
+	l.detectLostSplit()
 	l.announceRoute(&protocol.RouteInfo{Leader: l.env.Self, IsAccepting: true})
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math/bits"
@@ -39,13 +40,15 @@ const (
 //     record, unless it has changed since the first sweep.
 //  3. The second sweep tests the latter.
 type IndexRead struct {
-	residency *Residency
-	shardName string
-	query     *protocol.Query
-	timestamp clock.Timestamp
-	index     *index.Index
-	reader    *index.Reader
-	phase     indexPhase
+	registration *ActivityRegistration
+	shardName    string
+	query        *protocol.Query
+	timestamp    clock.Timestamp
+	index        *index.Index
+	reader       *index.Reader
+	phase        indexPhase
+	// ownership is a copy, because IterateCandidates has no mutex.
+	ownership ownershipCache
 	// nextReference is the position of the current sweep.
 	nextReference uint32
 	checkpoint    storage.Iterator
@@ -55,8 +58,11 @@ type IndexRead struct {
 // locked, loading, or with a version or a write that the store lacks. Only a sweep clears it.
 type recordMarks []uint64
 
-// markIfIndexed precedes anything that can make record active.
-func (l *Leader) markIfIndexed(record *lock.Record) {
+// markRecord precedes anything that can make record active.
+func (l *Leader) markRecord(record *lock.Record) {
+	if l.publisher != nil {
+		l.publisher.marks.setMark(record.Reference)
+	}
 	if l.env.Indexes.MayCover(record.Key) {
 		l.marks.setMark(record.Reference)
 	}
@@ -68,6 +74,8 @@ func (m *recordMarks) setMark(reference uint32) {
 	}
 	(*m)[reference/64] |= 1 << (reference % 64)
 }
+
+func (m recordMarks) clearMark(reference uint32) { m[reference/64] &^= 1 << (reference % 64) }
 
 // findMark returns the lowest marked reference that is at least first, or 0.
 func (m recordMarks) findMark(first uint32) uint32 {
@@ -111,16 +119,20 @@ func (s *writeSet) extendTerms(indexes *index.Set) (isComplete bool) {
 func (s *writeSet) mayOverwriteCell(key []byte) bool { return s.terms == nil || !s.terms.Covers(key) }
 
 // BeginIndexRead starts query in a snapshot transaction. The caller calls Close.
-func (r *Residency) BeginIndexRead(query *protocol.Query, timestamp clock.Timestamp) (*IndexRead, *txerror.Error) {
+func (r *ActivityRegistration) BeginIndexRead(query *protocol.Query, timestamp clock.Timestamp) (*IndexRead, *txerror.Error) {
 	l := r.leader
 	found := l.env.Indexes.FindIndex(query.Index)
 	if found == nil {
 		return nil, protocol.NewUnknownIndexError(query.Index, l.env.Topology.GetNode(l.env.Self).Name)
 	}
+	if err := l.checkEpoch(query.Epoch); err != nil {
+		return nil, err
+	}
 	if invariant.IsExhaustive {
 		l.checkMarks()
 	}
-	return &IndexRead{residency: r, shardName: l.getName(), query: query, timestamp: timestamp, index: found, reader: found.NewReader(query)}, nil
+	return &IndexRead{registration: r, shardName: l.getName(), query: query, timestamp: timestamp, index: found, reader: found.NewReader(query),
+		ownership: *l.getOwnership()}, nil
 }
 
 // IsFinished reports whether IterateCandidates may follow.
@@ -128,8 +140,8 @@ func (r *IndexRead) IsFinished() bool { return r.phase == indexFinished }
 
 // Step does a bounded amount of work. If blocked is not nil, the caller then waits for a read of that key.
 func (r *IndexRead) Step() (blocked *protocol.Key, err *txerror.Error) {
-	l := r.residency.leader
-	if err := l.checkTimestamp(r.timestamp); err != nil {
+	l := r.registration.leader
+	if err := cmp.Or(l.checkEpoch(r.query.Epoch), l.checkTimestamp(r.timestamp)); err != nil {
 		return nil, err
 	}
 	if r.phase != indexOpen {
@@ -151,11 +163,11 @@ func (r *IndexRead) Step() (blocked *protocol.Key, err *txerror.Error) {
 }
 
 func (r *IndexRead) selectsKey(key protocol.Key) bool {
-	return key.Space.BelongsToSite() != r.query.IsGlobal && r.index.Covers(key)
+	return key.Space.BelongsToSite() != r.query.IsGlobal && r.index.Covers(key) && r.ownership.ownsKey(key)
 }
 
 func (r *IndexRead) sweepMarks() (blocked *protocol.Key, err *txerror.Error) {
-	l := r.residency.leader
+	l := r.registration.leader
 	for range recordsPerSweepStep {
 		reference := l.marks.findMark(r.nextReference)
 		if reference == 0 {
@@ -164,12 +176,12 @@ func (r *IndexRead) sweepMarks() (blocked *protocol.Key, err *txerror.Error) {
 		}
 		record := &l.cache.getRecord(reference).Record
 		if !l.isActive(record) {
-			l.marks[reference/64] &^= 1 << (reference % 64)
+			l.marks.clearMark(reference)
 		}
 		isChanged := !l.batcher.IsApplied(record.LastBatch) || l.versions.hasVersionAbove(record, r.timestamp)
 		if (isChanged || record.IsLocked()) && r.selectsKey(record.Key) {
 			access := lock.Access{Record: record, Operation: protocol.Operation{Kind: protocol.OperationGet, Key: record.Key}}
-			isFinished := !record.IsUnloaded && r.residency.executeAccess(&access, r.timestamp)
+			isFinished := !record.IsUnloaded && r.registration.executeAccess(&access, r.timestamp)
 			if !isFinished || access.Err != nil {
 				return new(record.CopyKey()), access.Err
 			}

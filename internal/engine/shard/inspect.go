@@ -17,6 +17,7 @@ import (
 func (l *Leader) observeAccess(access *lock.Access, isFinished bool) {
 	env := l.env
 	if env.Accesses.TakeSample() {
+		l.load.addSample(access.Record.Key)
 		env.Accesses.AddSample(inspection.Location{Shard: l.replica.group, Key: access.Record.CopyKey()}, env.Clock.GetElapsed())
 	}
 	if isFinished && (access.Err == nil || access.Err.Code != txerror.Conflict) {
@@ -167,6 +168,9 @@ func (l *Leader) FindLockedRecord(key protocol.Key) *lock.Record {
 func (l *Leader) RequestCommittedValue(key protocol.Key) (value protocol.Value, isLoaded bool) {
 	if !l.IsServing() {
 		return protocol.Value{}, false
+	}
+	if !l.ownsKey(key) {
+		return protocol.Value{}, !l.isFailed
 	}
 	record := l.requestRecord(key, readInBackground)
 	value = record.Value

@@ -35,7 +35,7 @@ func (r *countingRecords) Get(key []byte) ([]byte, error) {
 // testResident records its callbacks.
 type testResident struct {
 	Resident
-	Residency
+	ActivityRegistration
 	isDurable bool
 	cause     *txerror.Error
 }
@@ -74,7 +74,7 @@ func newLargeFixture(t *testing.T) *largeFixture {
 
 func (r *testReplica) admitCall(id ident.TransactionID) *testResident {
 	resident, now := &testResident{}, r.node.Clock.GetNow()
-	r.leader.Admit(&resident.Residency, resident, &protocol.Call{Activity: protocol.ActivityID{Transaction: id}, Age: now, Release: now.Add(3 * time.Second)})
+	r.leader.Admit(&resident.ActivityRegistration, resident, &protocol.Call{Activity: protocol.ActivityID{Transaction: id}, Age: now, Release: now.Add(3 * time.Second)})
 	return resident
 }
 
@@ -223,7 +223,7 @@ func TestSnapshotPassesPartialCommit(t *testing.T) {
 	f.sendCommit()
 	f.sendOutcomes(protocol.Outcomes{Term: testID.Term + 1})
 	f.runSteps(1)
-	reader, waits := &Residency{leader: f.leader}, make([]Wait, largeCount)
+	reader, waits := &ActivityRegistration{leader: f.leader}, make([]Wait, largeCount)
 	for index := range waits {
 		wait := &waits[index]
 		wait.Operation, wait.OnFinish = protocol.Operation{Kind: protocol.OperationGet, Key: getCounterKey(index)}, func() {}
@@ -269,7 +269,7 @@ func TestVotePrecedesSweep(t *testing.T) {
 		}
 		f.runSteps(1)
 	}
-	reader, timestamp := &Residency{leader: f.leader}, f.node.Clock.Tick()
+	reader, timestamp := &ActivityRegistration{leader: f.leader}, f.node.Clock.Tick()
 	for index := range largeCount {
 		isFinished := reader.Try(&lock.Access{Operation: protocol.Operation{Kind: protocol.OperationGet, Key: getCounterKey(index)}}, timestamp)
 		if isFinished {
@@ -293,7 +293,7 @@ func TestUnsweptLocksOfAbortedTransactionBlockNobody(t *testing.T) {
 	f.leader.table.Budget.Spend(testBudget)
 	f.sendOutcomes(protocol.Outcomes{Term: testID.Term, Releases: []uint64{testID.Sequence}})
 	other.Sequence++
-	for index, reader := range []*Residency{&f.admitCall(other).Residency, {leader: f.leader}} {
+	for index, reader := range []*ActivityRegistration{&f.admitCall(other).ActivityRegistration, {leader: f.leader}} {
 		access := &lock.Access{Operation: protocol.Operation{Kind: protocol.OperationGet, Key: getCounterKey(index)}}
 		isFinished := reader.Try(access, f.node.Clock.Tick())
 		if !isFinished || access.Value.Counter != initialCounter || !f.leader.table.HasSweeps() {

@@ -29,7 +29,7 @@ const (
 	probationMargin = time.Second
 	// slowLogMemory is how long a leader takes whole leases after one has half run out.
 	slowLogMemory = 3 * time.Second
-	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen.
+	// MaxStaleness is how far a snapshot's timestamp may be below the clock when it is chosen, unless it is that of a copy.
 	MaxStaleness = 250 * time.Millisecond
 )
 
@@ -71,6 +71,9 @@ type Leader struct {
 	isSuccessor bool
 	isFailed    bool
 
+	// proposedOwnership replaces that of the replica while it has a higher epoch.
+	proposedOwnership ownershipCache
+
 	table        lock.Table
 	cache        cache
 	marks        recordMarks
@@ -80,7 +83,7 @@ type Leader struct {
 	pool         container.Pool[transaction]
 	longPool     container.Pool[longState]
 	// origins is indexed by coordinator, and originList has its non-nil elements.
-	origins, originList []*origin
+	origins, originList []*coordinatorState
 	// progress is indexed by coordinator. It repeats part of each origin densely, because a snapshot read uses many.
 	progress []lock.Progress
 	// coordinators and installed do the same for originList, whose indexes they have.
@@ -103,14 +106,16 @@ type Leader struct {
 	partialRevocations container.Queue[revocation.Revocation]
 
 	// started and deferred have the hosted activities: those that run, and those that wait for the lease or the store.
-	started, deferred container.List[*Residency]
+	started, deferred container.List[*ActivityRegistration]
 	durableWaits      container.Queue[durableWait]
 	inspectionTicker  timer.Ticker
 	inquiryThrottle   timer.Throttle
 	scratch           wire.Writer
 	views             []*View
+	// publisher is nil unless a node has polled the replicated counters recently.
+	publisher *publisher
 	// early has the calls that wait for the clock, and earlyCalls orders them by their timestamps.
-	early      container.List[*Residency]
+	early      container.List[*ActivityRegistration]
 	earlyCalls container.Heap[clock.Timestamp, *earlyCall]
 	direct     directCalls
 	// undecided is the writer for which the last readSnapshot must wait.
@@ -118,22 +123,26 @@ type Leader struct {
 	// lastTicket numbers the waits of snapshot reads.
 	lastTicket uint64
 	readBuffer []snapshotRead
+
+	split splitRole
+	load  loadMeter
 }
 
 func newLeader(replica *Replica, term uint64) *Leader {
 	env := replica.env
 	l := &Leader{replica: replica, env: env, term: term, batcher: replication.NewBatcher(env, replica.group), inheritedLease: replica.lease,
-		origins: make([]*origin, len(env.Topology.Groups)+1)}
+		origins: make([]*coordinatorState, len(env.Topology.Groups)+1)}
 	l.loads.byRecord = map[*lock.Record]*pendingLoad{}
 	// The records are those of every timestamp from the last entry on, apart from the writes of prepared transactions.
 	l.versions.oldest = cmp.Or(replica.appliedReading, env.Clock.GetNow())
 	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
 	l.table.ShardName = l.getName()
 	l.table.Limits = env.Settings.ShardLimits
-	l.table.EpochPeriod = env.Settings.GetEpochPeriod()
+	l.table.Scarcity = lock.ScarcityConfig{Epochs: env.Settings.GetEpochs(), MinProbedDecreases: env.Settings.MinProbedDecreases, Report: l.reportScarcity}
 	l.table.IsExpired, l.table.IsBelowPendingFloor = l.isExpired, l.isBelowPendingFloor
 	l.continuePredecessor()
 	l.beginGapChecks()
+	l.beginSplitRole()
 	l.beginRestoration()
 	return l
 }
@@ -177,12 +186,15 @@ func (l *Leader) IsServing() bool {
 	return !l.mayPredecessorServe() && now < l.replica.lease && l.IsAccepting() && l.batcher.IsApplied(l.cancellationBatch) && !l.isFailed
 }
 
-// canStartCalls is false while the writes that wait for the end of a checkpoint would fill two more.
-// Without that, a load that is faster than the store would grow them without bound. The same holds for the log.
-func (l *Leader) canStartCalls() bool {
+// isStoreCongested reports that the writes that wait for the end of a checkpoint would fill two more.
+func (l *Leader) isStoreCongested() bool {
 	store := &l.replica.store
-	isStoreCongested := store.flushing.byteCount > 0 && store.dirty.byteCount > 2*l.env.Settings.CheckpointBytes
-	return l.IsServing() && !isStoreCongested && !l.batcher.IsCongested() && l.stepBytes < maxStepBytes
+	return store.flushing.byteCount > 0 && store.dirty.byteCount > 2*l.env.Settings.CheckpointBytes
+}
+
+// canStartCalls is false while the store or the log is congested. A faster load would grow their queues without bound.
+func (l *Leader) canStartCalls() bool {
+	return l.IsServing() && !l.isStoreCongested() && !l.batcher.IsCongested() && l.stepBytes < maxStepBytes && !l.split.blocksCalls()
 }
 
 // startDeferredCalls counts the arguments and the record of each call in advance, because the calls run only after it.
@@ -190,7 +202,7 @@ func (l *Leader) startDeferredCalls() {
 	for l.stepBytes = 0; l.deferred.GetLength() > 0 && l.canStartCalls(); {
 		r := l.deferred.GetFront()
 		l.stepBytes += len(r.arguments) + lock.BytesPerUnit
-		if r.isOperation {
+		if r.isOperation && l.ownsKey(protocol.GetOperationKey(r.arguments)) {
 			l.requestRecord(protocol.GetOperationKey(r.arguments), readInBackground)
 		}
 		r.startResident()
@@ -228,7 +240,7 @@ func (l *Leader) getCallCount() int {
 
 func (l *Leader) evictAll() {
 	cause := txerror.New(txerror.Unavailable, "the leader of shard %s stepped down in term %d", l.getName(), l.term)
-	for _, residents := range [...]*container.List[*Residency]{&l.started, &l.deferred, &l.early} {
+	for _, residents := range [...]*container.List[*ActivityRegistration]{&l.started, &l.deferred, &l.early, &l.split.frozenPrepares} {
 		for residents.GetLength() > 0 {
 			residents.GetFront().evictResident(cause)
 		}
@@ -239,6 +251,7 @@ func (l *Leader) evictAll() {
 func (l *Leader) endTerm() {
 	l.batcher.Close()
 	l.evictAll()
+	l.endSplitRole()
 	for len(l.views) > 0 {
 		l.views[0].Close()
 	}
@@ -266,6 +279,7 @@ func (l *Leader) notifyDurableWaiters() {
 // Advance does the work that applied entries, released locks and the clock have enabled. It reports
 // whether work remains. Rounds, sweeps, pending commits and the messages until the next call each have a budget.
 func (l *Leader) Advance() (hasMore bool) {
+	hasSplitWork := l.advanceSplit()
 	l.roundBudget.Renew()
 	l.advanceRounds()
 	l.table.Budget.Renew()
@@ -292,11 +306,12 @@ func (l *Leader) Advance() (hasMore bool) {
 		l.table.Inspect(now, (*inquirer)(l))
 		l.expireDirectReads(now)
 		l.trimSlotLog()
+		l.trimPublications()
 		l.hasOldSlots = true
 		for _, o := range l.originList {
 			o.sendDueMessages()
 		}
-		horizon := now.Add(-l.env.Settings.Deadline - MaxStaleness)
+		horizon := now.Add(-l.env.Settings.Deadline - l.getMaxSnapshotAge())
 		l.versions.trimVersions(horizon, l.env.Settings.VersionBytes)
 		l.endProbations(horizon.Add(-probationMargin))
 	}
@@ -310,7 +325,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.evictRecords()
 	l.renewLease()
 	hasMore = l.advanceKeyOrder() || l.loads.hasFinishedRead() || l.rounds.GetLength() > 0 || l.hasOldSlots
-	hasMore = hasMore || l.partialRevocations.GetLength() > 0
+	hasMore = hasMore || hasSplitWork || l.partialRevocations.GetLength() > 0
 	return hasMore || l.revoked.GetLength() > 0 || l.table.HasSweeps() || l.canAdvanceCommits() || l.deferred.GetLength() > 0 && l.stepBytes >= maxStepBytes
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// maxAwaitedLoads is the number of background reads that one residency waits for. Each costs it a step of the engine,
+// maxAwaitedLoads is the number of background reads that one registration waits for. Each costs it a step of the engine,
 // so a procedure that walks through thousands of cold records runs the rest on its own task.
 const maxAwaitedLoads = 8
 
@@ -28,7 +28,11 @@ type pendingLoad struct {
 }
 
 // loadWaiter is an access or a commit that waits for a pendingLoad. onLoad is nil if it was cancelled.
-type loadWaiter struct{ onLoad func() }
+type loadWaiter struct {
+	onLoad func()
+	// isFrozen marks an access that waits for a splitDrain instead.
+	isFrozen bool
+}
 
 type pendingLoads struct {
 	queue    container.Queue[*pendingLoad]
@@ -101,7 +105,7 @@ func (l *Leader) installLoad(load *pendingLoad) {
 
 // GetReadForTask follows a Try that returned false. If its result is not nil, the caller may run that without the
 // executor's mutex and repeat Try, instead of calling Wait.
-func (r *Residency) GetReadForTask(access *lock.Access) *storage.Read {
+func (r *ActivityRegistration) GetReadForTask(access *lock.Access) *storage.Read {
 	if !access.Record.IsUnloaded || r.awaitedLoadCount < maxAwaitedLoads {
 		return nil
 	}
@@ -118,10 +122,13 @@ func (l *Leader) waitForLoad(record *lock.Record, onLoad func()) *loadWaiter {
 	return waiter
 }
 
-func (r *Residency) repeatAccess(wait *Wait, timestamp clock.Timestamp) {
+func (r *ActivityRegistration) repeatAccess(wait *Wait, timestamp clock.Timestamp) {
 	wait.load = nil
 	if r.transaction != nil {
 		wait.Err = r.transaction.CheckWaiter(&wait.Access)
+	}
+	if wait.Err == nil && !r.leader.ownsKey(wait.Operation.Key) {
+		wait.Err = ErrMoved
 	}
 	isFinished := wait.Err != nil || r.executeAccess(&wait.Access, timestamp)
 	if isFinished {

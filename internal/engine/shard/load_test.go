@@ -31,6 +31,10 @@ type loadFixture struct {
 
 func newLoadFixture(t *testing.T) *loadFixture {
 	f := &loadFixture{testReplica: newTestReplica(t, nil)}
+	// A replica reads its ownership once.
+	if _, err := f.GetOwnership(); err != nil {
+		t.Fatal(err)
+	}
 	f.store.checkpointed = &f.records
 	f.BecomeLeader(1)
 	f.resident = f.admitCall(testID)

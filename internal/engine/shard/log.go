@@ -8,7 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
-// The kinds of log records. A checkpoint is a sequence of the same records. docs/formats.md has their fields.
+// The kinds of log records. A checkpoint is a sequence of the same records. docs/reference/formats.md lists the other kinds.
 const (
 	// recordLease is the leader's lease, which replaces the previous one.
 	recordLease byte = iota + 1
@@ -62,14 +62,16 @@ const (
 	// headerRelative is absent from the headers of release 0.1.0, which have an absolute release time and no vote.
 	headerRelative
 	headerHasCallees
+	headerHasSplitTargets
+	headerMovedHere
 )
 
 // header is the logged state of a transaction, apart from its locks.
 type header struct {
 	flags byte
 	// The encoding rounds release up and vote down, so the commit timestamp stays between them.
-	release, vote, age clock.Timestamp
-	callees            []ident.GroupID
+	release, vote, age    clock.Timestamp
+	callees, splitTargets []ident.GroupID
 }
 
 func putHeader(w *wire.Writer, t *transaction, base coarseTime) {
@@ -86,7 +88,13 @@ func putHeader(w *wire.Writer, t *transaction, base coarseTime) {
 	if len(t.getCallees()) > 0 {
 		flags |= headerHasCallees
 	}
-	h := header{flags: flags, release: t.release, vote: t.GetVoteTimestamp(), age: t.Age, callees: t.getCallees()}
+	if len(t.getSplitTargets()) > 0 {
+		flags |= headerHasSplitTargets
+	}
+	if t.long != nil && t.long.isMovedHere {
+		flags |= headerMovedHere
+	}
+	h := header{flags: flags, release: t.release, vote: t.GetVoteTimestamp(), age: t.Age, callees: t.getCallees(), splitTargets: t.getSplitTargets()}
 	h.encode(w, base)
 }
 
@@ -99,6 +107,9 @@ func (h *header) encode(w *wire.Writer, base coarseTime) {
 	}
 	if h.flags&headerHasCallees != 0 {
 		wire.PutList(w, h.callees, protocol.PutGroup)
+	}
+	if h.flags&headerHasSplitTargets != 0 {
+		wire.PutList(w, h.splitTargets, protocol.PutGroup)
 	}
 }
 
@@ -117,6 +128,9 @@ func decodeHeader(logged *loggedTransaction) (header, error) {
 	}
 	if h.flags&headerHasCallees != 0 {
 		h.callees = wire.GetList(r, protocol.GetGroup)
+	}
+	if h.flags&headerHasSplitTargets != 0 {
+		h.splitTargets = wire.GetList(r, protocol.GetGroup)
 	}
 	return h, r.Err
 }
@@ -157,6 +171,9 @@ func (l *Leader) logLocks(w *wire.Writer, t *transaction, changes []byte) {
 	w.PutByte(recordLocks)
 	putLocks(w, t.ID, l.scratch.Data, changes)
 	t.batch, t.isLogged, t.isHeaderDirty = l.batcher.GetOpenBatch(), true, false
+	if d := l.split.drain; d != nil {
+		d.trackLocks(t, t.batch, changes)
+	}
 }
 
 // beginWrite adds the kind of a write of record to w, the records of the open entry.

@@ -25,8 +25,8 @@ const (
 	revokedBudget = 512
 )
 
-// origin is the leader's state for one coordinator.
-type origin struct {
+// coordinatorState is the leader's state for one coordinator.
+type coordinatorState struct {
 	leader      *Leader
 	coordinator ident.GroupID
 	// index is that in Leader.originList, and slotBit the origin's bit in lock.Record.SlotOrigins.
@@ -66,9 +66,9 @@ type origin struct {
 	ackTicker, inquiryTicker timer.Ticker
 }
 
-func (l *Leader) getOrigin(coordinator ident.GroupID) *origin {
+func (l *Leader) getOrigin(coordinator ident.GroupID) *coordinatorState {
 	if l.origins[coordinator] == nil {
-		o := &origin{leader: l, coordinator: coordinator, closed: l.replica.closed[coordinator]}
+		o := &coordinatorState{leader: l, coordinator: coordinator, closed: l.replica.closed[coordinator]}
 		o.cohort.release = l.replica.cohortReleases[coordinator]
 		o.lastCheck = l.replica.gaps.GetCheck(coordinator)
 		o.index, o.slotBit = len(l.originList), 1<<(len(l.originList)%slotBitCount)
@@ -80,19 +80,19 @@ func (l *Leader) getOrigin(coordinator ident.GroupID) *origin {
 	return l.origins[coordinator]
 }
 
-func (o *origin) getPair() protocol.Pair {
+func (o *coordinatorState) getPair() protocol.Pair {
 	return protocol.Pair{Coordinator: o.coordinator, Shard: o.leader.replica.group}
 }
 
 // getInstalled returns the timestamp up to which the leader has installed every commit of the coordinator.
-func (o *origin) getInstalled() clock.Timestamp {
+func (o *coordinatorState) getInstalled() clock.Timestamp {
 	if o.commits.GetLength() > 0 {
 		return o.commits.GetFront().closed
 	}
 	return o.closed
 }
 
-func (o *origin) computeProgress() lock.Progress {
+func (o *coordinatorState) computeProgress() lock.Progress {
 	progress := lock.Progress{Installed: o.getInstalled()}
 	if o.commits.GetLength() == 0 {
 		progress.CompleteTerm = o.completeTerm
@@ -101,12 +101,12 @@ func (o *origin) computeProgress() lock.Progress {
 }
 
 // updateProgress follows each change of o.closed, o.completeTerm or o.commits.
-func (o *origin) updateProgress() {
+func (o *coordinatorState) updateProgress() {
 	o.leader.progress[o.coordinator], o.leader.installed[o.index] = o.computeProgress(), o.getInstalled()
 }
 
 // getClosed is getInstalled for the commits of one term.
-func (o *origin) getClosed(term uint32) clock.Timestamp {
+func (o *coordinatorState) getClosed(term uint32) clock.Timestamp {
 	progress := o.computeProgress()
 	if invariant.IsExhaustive {
 		invariant.Check(progress == o.leader.progress[o.coordinator], "Leader.progress equals the progress of each origin")
@@ -115,11 +115,11 @@ func (o *origin) getClosed(term uint32) clock.Timestamp {
 }
 
 // hasMissedCommit reports whether t has aborted: a commit timestamp is below the release time.
-func (o *origin) hasMissedCommit(t *transaction) bool {
+func (o *coordinatorState) hasMissedCommit(t *transaction) bool {
 	return o.check == nil && o.getClosed(t.ID.Term) >= t.getRelease()
 }
 
-func (o *origin) queueQuestion(id ident.TransactionID, urgency protocol.Urgency) {
+func (o *coordinatorState) queueQuestion(id ident.TransactionID, urgency protocol.Urgency) {
 	o.questions = append(o.questions, protocol.Question{Term: id.Term, Sequence: id.Sequence, Urgency: urgency})
 }
 
@@ -176,7 +176,7 @@ type receipt struct {
 }
 
 // logReceived precedes the commits up to closed, whose installation may take several entries.
-func (o *origin) logReceived(closed clock.Timestamp) receipt {
+func (o *coordinatorState) logReceived(closed clock.Timestamp) receipt {
 	batcher := o.leader.batcher
 	w := batcher.BeginRecord(recordReceived)
 	logged := receipt{batch: batcher.GetOpenBatch(), offset: len(w.Data) - 1}
@@ -185,7 +185,7 @@ func (o *origin) logReceived(closed clock.Timestamp) receipt {
 }
 
 // closeReceipt is logClosed after logReceived. Usually one entry has all the commits, and that record only changes its kind.
-func (o *origin) closeReceipt(logged receipt) {
+func (o *coordinatorState) closeReceipt(logged receipt) {
 	batcher := o.leader.batcher
 	if logged.batch != batcher.GetOpenBatch() || o.commits.GetLength() > 0 {
 		o.logClosed()
@@ -195,14 +195,14 @@ func (o *origin) closeReceipt(logged receipt) {
 	o.ackBatch = logged.batch
 }
 
-func (o *origin) logClosed() {
+func (o *coordinatorState) logClosed() {
 	batcher := o.leader.batcher
 	putCoordinatorTime(batcher.BeginRecord(recordClosed), o.coordinator, o.getInstalled())
 	o.ackBatch = batcher.GetOpenBatch()
 }
 
 // handleClosed ends the intents and the snapshot reads that waited for the outcomes installed so far.
-func (o *origin) handleClosed() {
+func (o *coordinatorState) handleClosed() {
 	l := o.leader
 	for t := range o.inDoubt.Iterate() {
 		if o.hasMissedCommit(t) {
@@ -213,11 +213,11 @@ func (o *origin) handleClosed() {
 	o.retrySnapshotReads()
 }
 
-func (o *origin) getCommitID(commit *protocol.Commit) ident.TransactionID {
+func (o *coordinatorState) getCommitID(commit *protocol.Commit) ident.TransactionID {
 	return ident.TransactionID{Coordinator: o.coordinator, Term: commit.Term, Sequence: commit.Sequence}
 }
 
-func (o *origin) applyCommits(commits []protocol.Commit) {
+func (o *coordinatorState) applyCommits(commits []protocol.Commit) {
 	for index := range commits {
 		if index%maxPrefetchCount == 0 {
 			o.prefetchCommits(commits[index:min(index+maxPrefetchCount, len(commits))])
@@ -237,7 +237,7 @@ func (o *origin) applyCommits(commits []protocol.Commit) {
 	o.logSlotEnds()
 }
 
-func (o *origin) applyReleases(term uint32, sequences []uint64) {
+func (o *coordinatorState) applyReleases(term uint32, sequences []uint64) {
 	l := o.leader
 	for _, sequence := range sequences {
 		if indexes := o.slots.findSlots(term, sequence, &slotIndexes{}); len(indexes) > 0 {
@@ -268,7 +268,7 @@ func (l *Leader) HandleRevocation(revoked revocation.Revocation) {
 	}
 }
 
-func (o *origin) queueRevoked(term uint32) {
+func (o *coordinatorState) queueRevoked(term uint32) {
 	for index, reference := range o.slots.records.GetElements() {
 		if reference != 0 && o.slots.term < term {
 			o.leader.revoked.Push(o.getSlotID(o.slots.slots.GetElements()[index].sequence))
@@ -303,7 +303,7 @@ func (l *Leader) releaseRevoked() {
 }
 
 // sendDueMessages sends the acknowledgement and the inquiry that are due.
-func (o *origin) sendDueMessages() {
+func (o *coordinatorState) sendDueMessages() {
 	l := o.leader
 	env, elapsed := l.env, l.env.Clock.GetElapsed()
 	// The stream omits acknowledged commits. An earlier leader lacks them, so its lease must have ended.
@@ -333,13 +333,15 @@ func (o *origin) sendDueMessages() {
 }
 
 // hasAckProgress is false while an acknowledgement would repeat the last one and need another after it.
-func (o *origin) hasAckProgress() bool {
+func (o *coordinatorState) hasAckProgress() bool {
 	return o.leader.batcher.IsApplied(o.ackBatch) || o.leader.replica.closed[o.coordinator] > o.acked
 }
 
-func (o *origin) needsInquiry() bool {
+func (o *coordinatorState) needsInquiry() bool {
 	if o.hasMissedMessage || o.check != nil || len(o.questions) > 0 || o.inDoubt.GetLength() > 0 || o.unconfirmed.GetLength() > 0 {
 		return true
 	}
-	return len(o.reads.waiting) > 0 && o.leader.env.Clock.GetNow().Sub(o.reads.waiting[0].timestamp) > closedDelay
+	// Under load the closed timestamp arrives sooner, with other outcomes.
+	env, waiting := o.leader.env, o.reads.waiting
+	return len(waiting) > 0 && env.Clock.GetNow().Sub(waiting[0].timestamp) > env.GetLeaderTimers(o.coordinator).ReadInquiryDelay
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -56,7 +57,7 @@ const (
 type Pin struct {
 	view  *View
 	phase pinPhase
-	// writers is the result of Residency.GetWriters.
+	// writers is the result of ActivityRegistration.GetWriters.
 	writers *ident.GroupSet
 	// slot is the next cache slot of a sweep, and blocks has the uncopied blocks of the write sets, newer set first.
 	slot   int
@@ -71,13 +72,21 @@ type Pin struct {
 	captured []protocol.Record
 	copied   []byte
 
+	// changes is nil unless the Pin is from BeginChangePin.
+	changes *changeCopy
+
 	overlay   writeSet
 	byteCount int
 }
 
 // BeginPin starts to build a view. It replaces a view with the same token and a lower timestamp, which
-// an earlier attempt has left.
-func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
+// an earlier attempt has left. It fails unless the shard's ownership has epoch.
+func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
+	if epoch != protocol.AnyEpoch {
+		if err := l.checkEpoch(epoch); err != nil {
+			return nil, err
+		}
+	}
 	if existing := l.findView(id.Token); existing != nil {
 		if existing.id.Timestamp > id.Timestamp {
 			return nil, txerror.New(txerror.Aborted, "shard %s has the snapshot at timestamp %d, above %d", l.getName(), existing.id.Timestamp, id.Timestamp)
@@ -87,7 +96,7 @@ func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, idleTimeou
 	if viewCount, _ := l.measureViews(prefix); viewCount >= maxViews {
 		return nil, l.newViewRefusal("%d open snapshots, and its limit is %d", viewCount, maxViews)
 	}
-	v := &View{leader: l, id: id, prefix: prefix, idleTimeout: max(idleTimeout, l.env.Policy.Deadline)}
+	v := &View{leader: l, id: id, prefix: prefix, idleTimeout: max(idleTimeout, l.env.Policy.Deadline), ownership: *l.getOwnership()}
 	l.views = append(l.views, v)
 	v.setTimer()
 	p := &Pin{view: v, writers: writers}
@@ -135,7 +144,9 @@ func (p *Pin) Step(budget int) (undecided *protocol.Key, err *txerror.Error) {
 			return undecided, nil
 		}
 		p.phase, p.slot, p.lastKey = p.phase+1, 0, nil
-		if p.phase == pinCopy {
+		if p.phase == pinCopy && p.changes != nil {
+			return nil, p.copyChangeLog()
+		} else if p.phase == pinCopy {
 			return nil, p.openStore()
 		}
 	case pinCopy:
@@ -151,6 +162,9 @@ func (p *Pin) Step(budget int) (undecided *protocol.Key, err *txerror.Error) {
 		p.view.getOverlay = sync.OnceValue(func() []storage.Write {
 			return slices.SortedFunc(overlay.iterateWrites(), func(left, right storage.Write) int { return bytes.Compare(left.Key, right.Key) })
 		})
+		if p.changes != nil {
+			p.finishChangeView()
+		}
 		p.view.setTimer()
 	}
 	return nil, nil
@@ -170,12 +184,16 @@ func (p *Pin) checkView() *txerror.Error {
 	if totalBytes > maxViewBytes && totalBytes > v.byteCount {
 		return l.newViewRefusal("%d bytes in open snapshots, and its limit is %d", totalBytes, maxViewBytes)
 	}
-	return l.checkTimestamp(v.id.Timestamp)
+	return cmp.Or(l.checkEpoch(v.ownership.Epoch), l.checkTimestamp(v.id.Timestamp))
 }
 
 // iterateRecords yields the records that the current sweep has yet to examine. A sweep resumes at the one at which it breaks.
 func (p *Pin) iterateRecords(yield func(*lock.Record) bool) {
 	l, prefix := p.view.leader, p.view.prefix
+	if p.changes != nil && p.phase == pinSecondSweep {
+		p.iterateLaterRecords(yield)
+		return
+	}
 	if !p.isOrdered {
 		for l.GetCachedRecord(p.slot) != nil && yield(l.GetCachedRecord(p.slot)) {
 			p.slot++
@@ -225,7 +243,7 @@ func (p *Pin) sweepCache(budget int) (undecided *protocol.Key, isComplete bool) 
 		}
 		budget--
 		isChanged := !l.batcher.IsApplied(record.LastBatch) || l.versions.hasVersionAbove(record, timestamp)
-		if (!isChanged && !record.IsLocked()) || !p.view.prefix.Matches(record.Key) {
+		if (!isChanged && !record.IsLocked()) || !p.view.prefix.Matches(record.Key) || !l.ownsKey(record.Key) {
 			continue
 		}
 		_, hasSlotWriter := l.findSlotWriter(record, timestamp)

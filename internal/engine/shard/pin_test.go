@@ -140,10 +140,14 @@ func (f *pinFixture) getExpectedRecords(prefix protocol.Prefix, timestamp clock.
 
 // pinView calls betweenSteps after each small step of the pin.
 func (f *pinFixture) pinView(id protocol.ViewID, prefix protocol.Prefix, betweenSteps func()) (*View, *txerror.Error) {
-	pin, err := f.leader.BeginPin(id, prefix, time.Minute, nil)
+	pin, err := f.leader.BeginPin(id, prefix, 0, time.Minute, nil)
 	if err != nil {
 		return nil, err
 	}
+	return f.finishPin(pin, betweenSteps)
+}
+
+func (f *pinFixture) finishPin(pin *Pin, betweenSteps func()) (*View, *txerror.Error) {
 	for !pin.IsFinished() {
 		undecided, err := pin.Step(16)
 		if err != nil {
@@ -155,7 +159,7 @@ func (f *pinFixture) pinView(id protocol.ViewID, prefix protocol.Prefix, between
 		}
 		betweenSteps()
 	}
-	return f.leader.RenewView(id)
+	return f.leader.RenewView(pin.view.id)
 }
 
 func (f *pinFixture) readView(view *View, prefix protocol.Prefix) (records []protocol.Record) {
@@ -211,7 +215,7 @@ func TestScanReadsReusedBlock(t *testing.T) {
 		f.commitProposals()
 	}
 	commitWrites()
-	pin, _ := f.leader.BeginPin(protocol.ViewID{Timestamp: f.node.Clock.Tick()}, "", time.Second, nil)
+	pin, _ := f.leader.BeginPin(protocol.ViewID{Timestamp: f.node.Clock.Tick()}, "", 0, time.Second, nil)
 	if _, err := pin.Step(math.MaxInt); err != nil || len(pin.blocks) == 0 {
 		t.Fatalf("setup: the scan has %d blocks to copy and the error %v", len(pin.blocks), err)
 	}

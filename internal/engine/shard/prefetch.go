@@ -59,7 +59,7 @@ func (l *Leader) PrefetchCalls(hints []CallHint) {
 
 // prefetchCommits prefetches what at most maxPrefetchCount commits touch. Their locks are a round trip old
 // and have left the cache.
-func (o *origin) prefetchCommits(commits []protocol.Commit) {
+func (o *coordinatorState) prefetchCommits(commits []protocol.Commit) {
 	l, transactions := o.leader, make([]*transaction, 0, maxPrefetchCount)
 	slots, records := o.slots.slots.GetElements(), o.slots.records.GetElements()
 	prefetch.Slice(slots[:min(len(slots), 2*len(commits))])
@@ -163,7 +163,7 @@ func (l *Leader) prefetchDurableWaiters() {
 }
 
 // PrefetchLeave prefetches what Leave uses.
-func (r *Residency) PrefetchLeave() {
+func (r *ActivityRegistration) PrefetchLeave() {
 	prefetch.Value(r.transaction)
 	r.leaderLink.PrefetchNeighbours()
 }

@@ -28,7 +28,7 @@ func (l *Leader) findTransaction(id ident.TransactionID) *transaction {
 
 // promoteTransaction moves the slots of a transaction, if it has any, to the lock table. One entry has both its
 // recordLocks and the end of its slots.
-func (o *origin) promoteTransaction(id ident.TransactionID) {
+func (o *coordinatorState) promoteTransaction(id ident.TransactionID) {
 	indexes := o.slots.findSlots(id.Term, id.Sequence, &slotIndexes{})
 	if len(indexes) == 0 {
 		return
@@ -59,7 +59,7 @@ func (o *origin) promoteTransaction(id ident.TransactionID) {
 }
 
 // promoteOldest promotes the transaction of the first slot.
-func (o *origin) promoteOldest() {
+func (o *coordinatorState) promoteOldest() {
 	o.promoteTransaction(o.getSlotID(o.slots.slots.GetElements()[0].sequence))
 }
 
@@ -96,7 +96,7 @@ func (l *Leader) promoteRecord(record *lock.Record) {
 	invariant.Check(!record.HasSlots(), "SlotOrigins has the coordinator of each slot of its record")
 }
 
-func (o *origin) promoteHolders(record *lock.Record) {
+func (o *coordinatorState) promoteHolders(record *lock.Record) {
 	var sequences []uint64
 	for index := o.slots.findRecord(record.Reference, 0); index >= 0; index = o.slots.findRecord(record.Reference, index+1) {
 		sequences = append(sequences, o.slots.slots.GetElements()[index].sequence)

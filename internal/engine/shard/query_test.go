@@ -73,7 +73,7 @@ func (f *queryFixture) writeCheckpoint() {
 }
 
 // waitForRecord installs writes until key is readable.
-func (f *queryFixture) waitForRecord(r *Residency, key protocol.Key, timestamp clock.Timestamp) protocol.Value {
+func (f *queryFixture) waitForRecord(r *ActivityRegistration, key protocol.Key, timestamp clock.Timestamp) protocol.Value {
 	for {
 		access := lock.Access{Path: firstChild, Record: f.leader.loadRecord(key), Operation: protocol.Operation{Kind: protocol.OperationGet, Key: key}}
 		isFinished := r.executeAccess(&access, timestamp)
@@ -84,7 +84,7 @@ func (f *queryFixture) waitForRecord(r *Residency, key protocol.Key, timestamp c
 	}
 }
 
-func (f *queryFixture) readRange(r *Residency, query *protocol.Query, timestamp clock.Timestamp) protocol.Page {
+func (f *queryFixture) readRange(r *ActivityRegistration, query *protocol.Query, timestamp clock.Timestamp) protocol.Page {
 	read := r.BeginRangeRead(query, firstChild, timestamp)
 	for !read.IsFinished() {
 		blocked, err := read.Step()
@@ -100,14 +100,14 @@ func (f *queryFixture) readRange(r *Residency, query *protocol.Query, timestamp 
 	return read.Page
 }
 
-func (f *queryFixture) lockPrefix(prefix string) (*Residency, []protocol.Record) {
-	reader := &f.admitCall(readerID).Residency
+func (f *queryFixture) lockPrefix(prefix string) (*ActivityRegistration, []protocol.Record) {
+	reader := &f.admitCall(readerID).ActivityRegistration
 	return reader, f.readRange(reader, newPrefixQuery(prefix), 0).Records
 }
 
 // findCandidates calls afterStep with the phase of the next step.
 func (f *queryFixture) findCandidates(term string, timestamp clock.Timestamp, afterStep func(indexPhase)) (names []string) {
-	reader := &Residency{leader: f.leader}
+	reader := &ActivityRegistration{leader: f.leader}
 	read, _ := reader.BeginIndexRead(&protocol.Query{Index: lastByteIndex.Name, Term: term, Limit: 2}, timestamp)
 	defer read.Close()
 	for !read.IsFinished() {
@@ -264,10 +264,10 @@ func TestIndexMissesCachedRecord(t *testing.T) {
 // checkRandomRange reads one page under a lock or from a snapshot. A locked page must still be true after further events.
 func (f *queryFixture) checkRandomRange(isLocking bool) {
 	prefix := []string{"", "a", "b1", "\xff"}[f.random.IntN(4)]
-	query, reader, timestamp := newPrefixQuery(prefix), &Residency{leader: f.leader}, f.node.Clock.GetNow()
+	query, reader, timestamp := newPrefixQuery(prefix), &ActivityRegistration{leader: f.leader}, f.node.Clock.GetNow()
 	query.Limit, query.MaxBytes = 1+f.random.IntN(200), 1+f.random.IntN(100_000)
 	if isLocking {
-		reader = &f.admitCall(readerID).Residency
+		reader = &f.admitCall(readerID).ActivityRegistration
 		defer f.leader.endTransaction(reader.transaction, txerror.Aborted)
 	}
 	page := f.readRange(reader, query, timestamp)

@@ -28,11 +28,11 @@ type RangeRead struct {
 	// Page is the result once IsFinished.
 	Page protocol.Page
 
-	residency *Residency
-	query     *protocol.Query
-	path      ident.Path
-	timestamp clock.Timestamp
-	remaining protocol.KeyRange
+	registration *ActivityRegistration
+	query        *protocol.Query
+	path         ident.Path
+	timestamp    clock.Timestamp
+	remaining    protocol.KeyRange
 	// layerKeyCount is the number of keys that a step takes from each layer. It grows, because some are of absent records.
 	layerKeyCount int
 
@@ -57,8 +57,8 @@ func decodeStoredKey(key []byte) protocol.Key {
 }
 
 // BeginRangeRead starts query for the activity at path. timestamp is that of a snapshot transaction.
-func (r *Residency) BeginRangeRead(query *protocol.Query, path ident.Path, timestamp clock.Timestamp) *RangeRead {
-	read := &RangeRead{residency: r, query: query, path: path, timestamp: timestamp, remaining: query.Range,
+func (r *ActivityRegistration) BeginRangeRead(query *protocol.Query, path ident.Path, timestamp clock.Timestamp) *RangeRead {
+	read := &RangeRead{registration: r, query: query, path: path, timestamp: timestamp, remaining: query.Range,
 		layerKeyCount: min(query.Limit, maxLayerKeys)}
 	if query.After.Name != "" {
 		read.remaining = query.Range.Intersect(protocol.KeyRange{Start: query.After.GetSuccessor(), End: query.Range.End})
@@ -72,12 +72,15 @@ func (r *RangeRead) IsFinished() bool { return r.Page.HasMore || r.remaining.IsE
 // Step does a bounded amount of work, and Load must follow. If blocked is not nil, the caller then reads
 // that key and calls AddValue.
 func (r *RangeRead) Step() (blocked *protocol.Key, err *txerror.Error) {
-	l := r.residency.leader
+	l := r.registration.leader
 	store := &l.replica.store
 	if r.loadErr != nil {
 		return nil, l.reportReadFailure(r.loadErr)
 	}
-	if r.residency.transaction == nil {
+	if err := l.checkEpoch(r.query.Epoch); err != nil {
+		return nil, err
+	}
+	if r.registration.transaction == nil {
 		if err := l.checkTimestamp(r.timestamp); err != nil {
 			return nil, err
 		}
@@ -135,11 +138,14 @@ func (r *RangeRead) readPart() (blocked *protocol.Key, err *txerror.Error) {
 	start := r.remaining.Start
 	entries, end := r.mergeLayers()
 	for _, entry := range entries {
+		if !r.registration.leader.ownsKey(entry.key) {
+			continue
+		}
 		access := lock.Access{Path: r.path, Record: entry.cached,
 			Operation: protocol.Operation{Kind: protocol.OperationGet, Key: entry.key, NoWait: r.query.NoWait}}
 		isFinished := r.readEntry(&entry, &access)
 		if access.Err != nil && access.Transaction != nil {
-			r.residency.leader.table.ClaimRange(&access, r.query.Range)
+			r.registration.leader.table.ClaimRange(&access, r.query.Range)
 		}
 		if !isFinished || access.Err != nil {
 			end = protocol.Key{Space: entry.key.Space, Name: strings.Clone(entry.key.Name)}
@@ -158,7 +164,7 @@ func (r *RangeRead) readPart() (blocked *protocol.Key, err *txerror.Error) {
 
 // mergeLayers returns the newest entry of each key from remaining.Start to end, in order.
 func (r *RangeRead) mergeLayers() (entries []layerEntry, end protocol.Key) {
-	l, part := r.residency.leader, protocol.KeyRange{Start: r.remaining.Start, End: r.storedEnd}
+	l, part := r.registration.leader, protocol.KeyRange{Start: r.remaining.Start, End: r.storedEnd}
 	for key, record := range l.cache.order.records.Ascend(btreemap.GE(part.Start), btreemap.LT(part.End)) {
 		if len(entries) == r.layerKeyCount {
 			part.End = record.CopyKey()
@@ -183,7 +189,7 @@ func (r *RangeRead) mergeLayers() (entries []layerEntry, end protocol.Key) {
 
 // readEntry sets the result of access, unless it must wait.
 func (r *RangeRead) readEntry(entry *layerEntry, access *lock.Access) (isFinished bool) {
-	l, record := r.residency.leader, entry.cached
+	l, record := r.registration.leader, entry.cached
 	if record == nil {
 		value, err := decodeStoredValue([]byte(entry.key.Name), bytes.Clone(entry.stored))
 		access.Value = value
@@ -198,21 +204,21 @@ func (r *RangeRead) readEntry(entry *layerEntry, access *lock.Access) (isFinishe
 	if record.IsUnloaded {
 		return false
 	}
-	if r.residency.transaction == nil || record.MayBlockRead() {
-		return r.residency.executeAccess(access, r.timestamp)
+	if r.registration.transaction == nil || record.MayBlockRead() {
+		return r.registration.executeAccess(access, r.timestamp)
 	}
 	access.Value = record.Value
 	return true
 }
 
 func (r *RangeRead) lockRange(keyRange protocol.KeyRange) *txerror.Error {
-	if r.residency.transaction == nil || keyRange.IsEmpty() {
+	if r.registration.transaction == nil || keyRange.IsEmpty() {
 		return nil
 	}
 	key := lock.NewRangeKey(keyRange)
-	access := lock.Access{Path: r.path, Record: r.residency.leader.loadRecord(key),
+	access := lock.Access{Path: r.path, Record: r.registration.leader.loadRecord(key),
 		Operation: protocol.Operation{Kind: protocol.OperationGet, Key: key}}
 	// Nothing writes that record, so only a limit can refuse its lock.
-	r.residency.executeAccess(&access, 0)
+	r.registration.executeAccess(&access, 0)
 	return access.Err
 }

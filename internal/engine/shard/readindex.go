@@ -2,7 +2,7 @@ package shard
 
 // RequireReadIndex makes WaitDurable also wait for an entry that is proposed after this call. Its commit proves
 // that the leader had not been deposed at the time of the call, which a lease proves only on the fence clock.
-func (r *Residency) RequireReadIndex() {
+func (r *ActivityRegistration) RequireReadIndex() {
 	// A remote resident has required it for each earlier result.
 	if !r.isRemote {
 		r.readIndexBatch = r.leader.requestReadIndex()

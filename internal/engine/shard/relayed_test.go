@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/engine/link"
+	"github.com/galloway-freight/fencetx/internal/network/link"
 )
 
 func TestRelayedCoordinatorIsAcknowledgedOnceASecond(t *testing.T) {

@@ -1,12 +1,3 @@
-// Package shard is the state machine of a shard: its records, their recent versions and their locks.
-//
-// Only the leader has a lock table. It executes operations at once and logs their effects: the locks
-// of each transaction as opaque bytes, and the new values of committed records. Every replica keeps
-// those, and a new leader rebuilds the table from them.
-//
-// Invariants (rules F2, F4 and F9): a leader serves only within a committed lease and after every
-// earlier leader has stopped; nothing derived from a lock leaves the shard before that lock is committed; and an
-// unprepared lock goes at its release time, a prepared one only on its coordinator's word.
 package shard
 
 import (
@@ -42,6 +33,7 @@ type Replica struct {
 	received       map[ident.GroupID]clock.Timestamp
 	cohortReleases map[ident.GroupID]clock.Timestamp
 	gaps           gap.Ledger
+	splitLog       splitLog
 
 	// appliedTerm is that of the last entry, and succession is zero unless that entry has a recordHandover.
 	appliedTerm uint64
@@ -71,6 +63,7 @@ func (s *Replica) SetGroupCount(groupCount int) {
 	if s.leader != nil {
 		s.leader.origins = container.Extend(s.leader.origins, groupCount+1)
 		s.leader.beginGapChecks()
+		s.leader.split.isActive = true
 	}
 }
 
@@ -161,6 +154,7 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 	if kind != recordLocks {
 		s.transactions.isRunOpen = false
 	}
+	s.store.changes.reading = max(s.appliedReading, reading)
 	switch kind {
 	case recordLease:
 		s.lease = protocol.GetTimestamp(r)
@@ -200,8 +194,12 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 	case recordCohort:
 		coordinator := protocol.GetGroup(r)
 		s.cohortReleases[coordinator] = protocol.GetTimestamp(r)
+	case recordSplitState, recordCutPage:
+		s.splitLog.applyRecord(kind, r)
 	case recordHandover:
 		s.applyHandover(r)
+	case recordChangeLog:
+		s.store.changes.setEnabled(true)
 	default:
 		s.applyGapRecord(kind, r)
 	}
@@ -233,6 +231,10 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 	putTimes(recordClosed, s.closed)
 	putTimes(recordReceived, s.received)
 	putTimes(recordCohort, s.cohortReleases)
+	s.splitLog.putCheckpoint(w)
+	if s.HasBackupJob() {
+		w.PutByte(recordChangeLog)
+	}
 	if !s.gaps.IsEmpty() {
 		w.PutByte(recordGapLedger)
 		gap.PutLedger(w, &s.gaps)
@@ -243,8 +245,8 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 // EndCheckpoint implements consensus.Machine. A follower keeps the recent writes too, so that after a takeover it
 // need not read the busy records from the store.
 func (s *Replica) EndCheckpoint() {
-	// A Pin reads the blocks of the write sets in several steps.
-	s.store.endCheckpoint(s.env.Settings.CacheBytes/2, s.leader == nil || len(s.leader.views) == 0)
+	// A Pin or a storeScan reads the blocks of the write sets in several steps.
+	s.store.endCheckpoint(s.env.Settings.CacheBytes/2, s.leader == nil || len(s.leader.views) == 0 && !s.leader.split.isActive)
 }
 
 // BecomeLeader implements consensus.Machine.

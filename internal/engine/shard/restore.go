@@ -35,6 +35,8 @@ type restoration struct {
 	current    *transaction
 	changes    [][]byte
 	hasMembers bool
+	// awaitsTopology reports that the last header has named a group which the node does not know.
+	awaitsTopology bool
 }
 
 func (l *Leader) beginRestoration() {
@@ -64,7 +66,7 @@ func (l *Leader) advanceRestoration() {
 		case r.unstarted.GetLength() > 0:
 			id = r.unstarted.Pop()
 			err = l.restoreHeader(id)
-			if errors.Is(err, errUnknownGroup) {
+			if r.awaitsTopology = errors.Is(err, errUnknownGroup); r.awaitsTopology {
 				r.unstarted.Push(id)
 				return
 			}
@@ -92,8 +94,13 @@ func (l *Leader) advanceRestoration() {
 	if l.isSuccessor {
 		l.announceSuccession()
 	}
-	l.restoration = nil
+	l.restoration, l.split.restoredMoves = nil, nil
 	budget.Renew()
+}
+
+// AwaitsTopology reports that the replica leads, and cannot restore its locks until the node has a later topology.
+func (s *Replica) AwaitsTopology() bool {
+	return s.isRestoring() && s.leader.restoration.awaitsTopology
 }
 
 // isRestoringHeaders reports that the cohorts may still lack members.
@@ -110,14 +117,24 @@ func (l *Leader) restoreHeader(id ident.TransactionID) error {
 	if err != nil {
 		return err
 	}
+	if l.split.restoredMoves[id] {
+		h.splitTargets = append(h.splitTargets, l.split.state.cut.Target)
+	}
 	isUnknown := func(group ident.GroupID) bool { return int(group) > len(l.env.Topology.Groups) }
-	if isUnknown(id.Coordinator) || slices.ContainsFunc(h.callees, isUnknown) {
+	if isUnknown(id.Coordinator) || slices.ContainsFunc(h.callees, isUnknown) || slices.ContainsFunc(h.splitTargets, isUnknown) {
 		return errUnknownGroup
 	}
 	t := l.getTransaction(id, h.release)
 	t.Age, t.IsInteractive, t.isLogged, t.isRestored = h.age, h.flags&headerInteractive != 0, true, true
 	if len(h.callees) > 0 {
 		t.getLongState().callees = h.callees
+	}
+	for _, target := range h.splitTargets {
+		t.addSplitTarget(target)
+	}
+	urgency := protocol.UrgencyIdle
+	if h.flags&headerMovedHere != 0 {
+		t.getLongState().isMovedHere, urgency = true, protocol.UrgencyMoved
 	}
 	if h.flags&headerMember != 0 {
 		t.origin.cohort.addMember(t)
@@ -136,7 +153,7 @@ func (l *Leader) restoreHeader(id ident.TransactionID) error {
 		l.revoked.Push(t.ID)
 	}
 	// Its outcome may have been sent to the previous leader.
-	t.origin.queueQuestion(t.ID, protocol.UrgencyIdle)
+	t.origin.queueQuestion(t.ID, urgency)
 	// The timer of its term must not start its own.
 	t.term.timed.PushBack(&t.termLink, t)
 	t.getLongState().hasIncompleteLocks = true
@@ -160,6 +177,9 @@ func (l *Leader) restoreChanges() (err error) {
 		return err
 	}
 	t.long.hasIncompleteLocks = false
+	if l.split.restoredMoves[t.ID] {
+		l.removeMovedLocks(t)
+	}
 	l.applyFacts(t, r.failures[t])
 	if l.env.Policy.ExpiresLocks {
 		// The release time may have passed while the shard had no leader.

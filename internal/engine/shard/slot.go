@@ -30,7 +30,7 @@ type plannedSlot struct {
 	kind   lock.SlotKind
 }
 
-func (o *origin) getSlotID(sequence uint64) ident.TransactionID {
+func (o *coordinatorState) getSlotID(sequence uint64) ident.TransactionID {
 	return ident.TransactionID{Coordinator: o.coordinator, Term: o.slots.term, Sequence: sequence}
 }
 
@@ -68,7 +68,7 @@ func (l *Leader) trySlotCall(from ident.NodeID, call *protocol.Call) (isAccepted
 	return true
 }
 
-func (o *origin) admitsSlots(term uint32, release clock.Timestamp) bool {
+func (o *coordinatorState) admitsSlots(term uint32, release clock.Timestamp) bool {
 	l, length := o.leader, o.slots.slots.GetLength()
 	if length+maxTransactionSlots > maxQueuedSlots || l.slotWriter.log.GetLength() > maxSlotLogBytes {
 		return false
@@ -81,7 +81,7 @@ func (o *origin) admitsSlots(term uint32, release clock.Timestamp) bool {
 }
 
 // planSlots returns the operations of call, or nil unless each can have a slot. earlier has the transaction's other slots.
-func (o *origin) planSlots(call *protocol.Call, earlier []uint16) (plan []plannedSlot, hasWrites bool) {
+func (o *coordinatorState) planSlots(call *protocol.Call, earlier []uint16) (plan []plannedSlot, hasWrites bool) {
 	l, r := o.leader, wire.Reader{Data: call.Arguments}
 	records := make([]uint32, 0, maxTransactionSlots)
 	for _, index := range earlier {
@@ -98,6 +98,8 @@ func (o *origin) planSlots(call *protocol.Call, earlier []uint16) (plan []planne
 		planned.kind = access.Record.ClassifySlot(&access.Operation)
 		records, hasWrites = append(records, access.Record.Reference), hasWrites || planned.kind.IsMutation()
 		switch {
+		case l.isFrozen(access.Operation.Key):
+			return nil, false
 		case planned.kind == lock.SlotNone, planned.kind == lock.SlotRead && access.Operation.IsRequired:
 			return nil, false
 		case planned.kind.IsMutation() && l.table.IsInLockedRange(access.Operation.Key):
@@ -117,7 +119,7 @@ func (o *origin) planSlots(call *protocol.Call, earlier []uint16) (plan []planne
 }
 
 // beginSlotCall logs call up to its grants, and returns the fields that its slots share. earlier has the transaction's other slots.
-func (o *origin) beginSlotCall(call *slotCall, earlier []uint16) (*wire.Writer, slot) {
+func (o *coordinatorState) beginSlotCall(call *slotCall, earlier []uint16) (*wire.Writer, slot) {
 	l := o.leader
 	if len(earlier) == 0 {
 		o.slots.term = call.id.Term
@@ -130,7 +132,7 @@ func (o *origin) beginSlotCall(call *slotCall, earlier []uint16) (*wire.Writer, 
 	return w, granted
 }
 
-func (o *origin) addSlot(granted slot, record *lock.Record) {
+func (o *coordinatorState) addSlot(granted slot, record *lock.Record) {
 	record.SlotOrigins |= o.slotBit
 	o.slots.pushSlot(granted, record.Reference)
 }
@@ -163,7 +165,7 @@ func (l *Leader) encodeSlotResults(call *protocol.Call, plan []plannedSlot) []by
 }
 
 // releaseSlot removes the slot at index from its record, and returns both.
-func (o *origin) releaseSlot(index uint16) (*slot, *lock.Record) {
+func (o *coordinatorState) releaseSlot(index uint16) (*slot, *lock.Record) {
 	released, record := &o.slots.slots.GetElements()[index], &o.leader.cache.getRecord(o.slots.records.GetElements()[index]).Record
 	record.ReleaseSlot(released.kind, released.delta)
 	if !record.HasSlots() {
@@ -174,7 +176,7 @@ func (o *origin) releaseSlot(index uint16) (*slot, *lock.Record) {
 
 // endSlots releases the result of findSlots, and installs its writes unless commit is nil. The caller calls
 // logSlotEnds before it logs anything else, so that a write and the end of its slot share an entry.
-func (o *origin) endSlots(indexes []uint16, commit *protocol.Commit) {
+func (o *coordinatorState) endSlots(indexes []uint16, commit *protocol.Commit) {
 	l, last := o.leader, &o.slots.slots.GetElements()[indexes[0]]
 	if len(l.slotWriter.ended) == maxUnloggedEnds || l.batcher.IsFull() {
 		o.logSlotEnds()
@@ -194,7 +196,7 @@ func (o *origin) endSlots(indexes []uint16, commit *protocol.Commit) {
 	o.slots.endSlots(indexes)
 }
 
-func (o *origin) installSlot(released *slot, record *lock.Record, commit *protocol.Commit) {
+func (o *coordinatorState) installSlot(released *slot, record *lock.Record, commit *protocol.Commit) {
 	l, previous := o.leader, record.Value
 	w := l.batcher.ContinueRecords()
 	if released.kind == lock.SlotAdd {

@@ -133,7 +133,7 @@ func TestSnapshotSkipsSlot(t *testing.T) {
 func TestScanSkipsSlot(t *testing.T) {
 	r := newServingReplica(t)
 	r.grantSlot(1, newIncrement(0, 1))
-	pin, _ := r.leader.BeginPin(protocol.ViewID{Timestamp: r.node.Clock.Tick()}, "", time.Second, nil)
+	pin, _ := r.leader.BeginPin(protocol.ViewID{Timestamp: r.node.Clock.Tick()}, "", 0, time.Second, nil)
 	if undecided, _ := pin.sweepCache(math.MaxInt); undecided == nil {
 		t.Error("the scan passed a slot that may commit below its timestamp")
 	}

@@ -142,7 +142,7 @@ func (s *slotWriter) finishGrants(w *wire.Writer) {
 }
 
 // logSlotEnds logs the ends since its last call, in the same entry as the records that have been written meanwhile.
-func (o *origin) logSlotEnds() {
+func (o *coordinatorState) logSlotEnds() {
 	s, w := &o.leader.slotWriter, o.leader.batcher.ContinueRecords()
 	if len(s.ended) == 0 {
 		return

@@ -48,7 +48,7 @@ func (l *Leader) findSlotWriter(record *lock.Record, timestamp clock.Timestamp) 
 }
 
 // findFirstSlot returns the coordinator's oldest slot on record, or nil.
-func (o *origin) findFirstSlot(record *lock.Record) *slot {
+func (o *coordinatorState) findFirstSlot(record *lock.Record) *slot {
 	if index := o.slots.findRecord(record.Reference, 0); index >= 0 {
 		return &o.slots.slots.GetElements()[index]
 	}

@@ -12,8 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// closedDelay is how long a snapshot read waits before it asks for a coordinator's closed timestamp.
-// Under load the timestamp arrives sooner, with other outcomes.
+// closedDelay is the age of a closed timestamp up to which its coordinator counts as active.
 const closedDelay = 100 * time.Millisecond
 
 // snapshotWait is the position of a snapshotReader among the reads that wait for a coordinator.
@@ -133,7 +132,7 @@ func (l *Leader) queueSnapshotRead(reader snapshotReader, record *lock.Record, t
 		snapshotRead{ticket: wait.ticket, timestamp: timestamp, writer: l.undecided, reader: reader, record: record})
 }
 
-func (o *origin) isDecided(read *snapshotRead) bool {
+func (o *coordinatorState) isDecided(read *snapshotRead) bool {
 	if o.getClosed(read.writer.Term) >= read.timestamp {
 		return true
 	}
@@ -148,7 +147,7 @@ func (o *origin) isDecided(read *snapshotRead) bool {
 }
 
 // takeDecidedReads removes the reads whose writers are decided, and appends them to decided.
-func (o *origin) takeDecidedReads(decided []snapshotRead) []snapshotRead {
+func (o *coordinatorState) takeDecidedReads(decided []snapshotRead) []snapshotRead {
 	waiting, length := o.reads.waiting, 0
 	for index := range waiting {
 		switch read := &waiting[index]; {
@@ -166,7 +165,7 @@ func (o *origin) takeDecidedReads(decided []snapshotRead) []snapshotRead {
 }
 
 // retrySnapshotReads continues the reads that wait for the coordinator.
-func (o *origin) retrySnapshotReads() {
+func (o *coordinatorState) retrySnapshotReads() {
 	l := o.leader
 	decided := o.takeDecidedReads(l.readBuffer)
 	l.readBuffer = nil
@@ -201,6 +200,11 @@ func (w *Wait) prefetchReader() { prefetch.Value(w) }
 
 func (w *Wait) continueRead(l *Leader, timestamp clock.Timestamp) {
 	w.load = nil
+	if !l.ownsKey(w.Operation.Key) {
+		w.Err = ErrMoved
+		w.OnFinish()
+		return
+	}
 	l.refreshRecord(&w.Access)
 	if w.Record.IsUnloaded {
 		w.load = l.waitForLoad(w.Record, func() { w.continueRead(l, timestamp) })

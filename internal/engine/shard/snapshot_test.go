@@ -10,10 +10,10 @@ import (
 )
 
 // startReads starts count snapshot reads that wait for the write of prepareWrite.
-func (r *testReplica) startReads(count int, onFinish func(index int)) (*Residency, []Wait) {
+func (r *testReplica) startReads(count int, onFinish func(index int)) (*ActivityRegistration, []Wait) {
 	r.BecomeLeader(1)
 	r.prepareWrite()
-	reader, waits := &Residency{leader: r.leader}, make([]Wait, count)
+	reader, waits := &ActivityRegistration{leader: r.leader}, make([]Wait, count)
 	for index := range waits {
 		wait, timestamp := &waits[index], r.node.Clock.Tick()
 		wait.Operation, wait.OnFinish = protocol.Operation{Kind: protocol.OperationGet, Key: protocol.Key{Name: "x"}}, func() { onFinish(index) }

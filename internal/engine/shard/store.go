@@ -35,8 +35,10 @@ type recordStore struct {
 	// checkpointCount changes whenever a write set leaves dirty and flushing.
 	checkpointCount uint64
 	gate            restoreGate
+	ownership       ownershipCache
 	timers          timerBound
 	floors          *floorCache
+	changes         changeLog
 	// freedBytes sums the values of protocol.FreedBytesKey in dirty, and flushingFreedBytes those in flushing.
 	freedBytes, flushingFreedBytes int
 }
@@ -77,9 +79,18 @@ func (s *recordStore) stageWrite(key, value []byte) {
 	}
 	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceMetadata {
 		s.gate.isOpen, s.gate.isLoaded = false, false
+		if string(key[1:]) == protocol.OwnershipKey.Name {
+			s.handleOwnershipWrite()
+		}
 		if string(key[1:]) == protocol.FreedBytesKey.Name {
 			s.freedBytes += int(protocol.GetValue(&wire.Reader{Data: value}).Counter)
 		}
+		if string(key[1:]) == protocol.BackupJobKey.Name {
+			s.changes.setEnabled(len(value) > 0)
+		}
+	}
+	if s.changes.isEnabled {
+		s.changes.addWrite(key, value)
 	}
 	if len(key) > 0 && protocol.Space(key[0]) == protocol.SpaceFloor {
 		s.floors = nil

@@ -19,7 +19,7 @@ type transaction struct {
 }
 
 type transactionState struct {
-	origin   *origin
+	origin   *coordinatorState
 	term     *termTransactions
 	termLink container.Link[*transaction]
 	// release never decreases. A cohort member's release time is at least the cohort's.
@@ -33,7 +33,7 @@ type transactionState struct {
 	isCommitting bool
 	// lastReply is the number of the transaction's last directReply, if it has had any.
 	lastReply uint32
-	residents container.List[*Residency]
+	residents container.List[*ActivityRegistration]
 	// long is nil until getLongState is called.
 	long *longState
 }
@@ -47,6 +47,9 @@ type longState struct {
 	calleeCounts            map[ident.GroupID]int
 	memberLink, inDoubtLink container.Link[*transaction]
 	unconfirmedLink         container.Link[*transaction]
+	// splitTargets has the shards to which splits have moved locks of the transaction, and isMovedHere marks it at those.
+	splitTargets []ident.GroupID
+	isMovedHere  bool
 	// isUnnamed reports that memberLink is in cohort.unnamed.
 	isUnnamed bool
 	// hasIncompleteLocks reports that a restoration has yet to add locks. Only that ends the transaction or starts its timer.
@@ -81,7 +84,7 @@ func (t *transaction) getRelease() clock.Timestamp {
 }
 
 func (t *transaction) isEmpty() bool {
-	return !t.IsParticipant() && !t.isMember() && len(t.getCallees()) == 0 && !t.hasIncompleteLocks()
+	return !t.IsParticipant() && !t.isMember() && len(t.getCallees()) == 0 && !t.hasIncompleteLocks() && !t.hasMovedLocks()
 }
 
 // findUndecided returns the transaction with the given ID, or nil if the shard has none or has received its commit.
@@ -136,6 +139,10 @@ func (t *transaction) evictResidents(code txerror.Code) {
 
 // applyFacts applies facts. Lost locks are logged before any other transaction can log that it took them.
 func (l *Leader) applyFacts(t *transaction, facts []nesting.Fact) {
+	if len(facts) > 0 && l.split.isAwaitingRecords {
+		l.deferFacts(t, facts)
+		return
+	}
 	if len(facts) > 0 && l.table.Learn(&t.Transaction, facts) && t.isLogged {
 		l.logTransaction(t)
 	}
@@ -168,6 +175,9 @@ func (l *Leader) endTransaction(t *transaction, code txerror.Code) {
 func (l *Leader) freeTransaction(t *transaction) {
 	invariant.Check(t.residents.GetLength() == 0, "a transaction is freed after its activities have left")
 	l.transactions.Delete(t.ID)
+	if d := l.split.drain; d != nil {
+		d.trackEnd(t, l.batcher.GetOpenBatch())
+	}
 	t.origin.reads.markDecided(t.ID)
 	t.termLink.Remove()
 	if long := t.long; long != nil {

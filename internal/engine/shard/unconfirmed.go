@@ -27,7 +27,7 @@ func (t *transaction) askForOutcome() {
 }
 
 // confirmTransactions follows an advance of the coordinator's stream.
-func (o *origin) confirmTransactions() {
+func (o *coordinatorState) confirmTransactions() {
 	for o.unconfirmed.GetLength() > 0 {
 		t := o.unconfirmed.PopFront()
 		if t.IsInDoubt() && !t.isCommitting {

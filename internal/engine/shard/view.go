@@ -24,8 +24,12 @@ type View struct {
 	idleTimeout time.Duration
 	timer       timer.Timer
 	byteCount   int
+	// ownership is that of the shard during the whole Pin.
+	ownership ownershipCache
 	// getOverlay returns the overlay in key order. It is nil until the Pin has finished.
 	getOverlay func() []storage.Write
+	// getChangePages is nil unless the view has only changes. It then has no checkpoint.
+	getChangePages func() [][]byte
 
 	// mutex protects checkpoint and isClosed, which are written only under an executor's mutex as well.
 	mutex      sync.Mutex
@@ -106,7 +110,7 @@ func (v *View) ReadPage(page *wire.Writer, prefix protocol.Prefix, after protoco
 
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.isClosed {
+	if v.isClosed || v.checkpoint == nil {
 		return false, v.leader.newViewLost(v.id)
 	}
 	v.checkpoint.Seek(start)
@@ -119,7 +123,7 @@ func (v *View) ReadPage(page *wire.Writer, prefix protocol.Prefix, after protoco
 		if !bytes.HasPrefix(next.Key, required) {
 			break
 		}
-		if next.Value != nil {
+		if next.Value != nil && (v.ownership.isInitial || v.ownership.ownsKey(decodeStoredKey(next.Key))) {
 			if hasMore = len(page.Data) >= maxBytes; hasMore {
 				break
 			}

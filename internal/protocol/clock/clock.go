@@ -28,6 +28,8 @@ type Clock struct {
 	ageSamples []ageSample
 	// wallOffset is wall minus elapsed at the last reading of the wall clock.
 	wallOffset time.Duration
+	// wallJumpedAt is elapsed at the last reading of the wall clock that raised wallOffset by more than maxStep.
+	wallJumpedAt time.Duration
 	// jumpCount changes whenever elapsed stops matching the source, which invalidates rate measurements.
 	jumpCount uint64
 	jumpedAt  time.Duration
@@ -40,6 +42,8 @@ type Clock struct {
 	isConfirmed bool
 	// hasRewound reports that most peers have refused the clock as far ahead, so it does not trail them.
 	hasRewound bool
+	// isCopyInDoubt is the result of IsInDoubt for an executor's copy, which has no monitor.
+	isCopyInDoubt bool
 }
 
 // New returns a clock that reads source. With usesWallClock it is never below the wall clock.
@@ -89,6 +93,17 @@ func (c *Clock) GetElapsed() time.Duration { return c.elapsed }
 // starts there is then too short.
 func (c *Clock) HasJumpedSince(elapsed time.Duration) bool { return c.jumpedAt > elapsed }
 
+// FindLastGap returns the result of GetElapsed after the last interval that the clock may omit: a stop, a pause or a
+// suspension of the machine, which only the wall clock shows. wall is a current reading, because no Update may have followed yet.
+func (c *Clock) FindLastGap(wall time.Duration) (elapsed time.Duration) {
+	if c.hasWallJumped(wall) {
+		return c.elapsed
+	}
+	return max(c.jumpedAt, c.wallJumpedAt)
+}
+
+func (c *Clock) hasWallJumped(wall time.Duration) bool { return wall-c.EstimateWall() > maxStep }
+
 // DiscardIfJumped returns duration, which ends now, or 0 if it includes a capped step. After a step of the monotonic
 // clock such a duration is longer than the real one.
 func (c *Clock) DiscardIfJumped(duration time.Duration) time.Duration {
@@ -123,6 +138,14 @@ func (c *Clock) Confirm() { c.isConfirmed = true }
 
 // IsConfirmed reports whether Confirm has been called.
 func (c *Clock) IsConfirmed() bool { return c.isConfirmed }
+
+// IsInDoubt reports that the clock's rate differs from that of its peers, or that it is far ahead of them.
+func (c *Clock) IsInDoubt() bool {
+	if c.source == nil {
+		return c.isCopyInDoubt
+	}
+	return c.monitor.isAhead || c.monitor.isRateDoubt()
+}
 
 // CanRewind reports whether the clock is far ahead of most peers and Rewind would make it level.
 func (c *Clock) CanRewind() bool {

@@ -230,6 +230,9 @@ func (c *Clock) isLevelWithMajority() bool {
 func (c *Clock) Evaluate() {
 	m := &c.monitor
 	c.wall = c.source.GetWall()
+	if c.hasWallJumped(c.wall) {
+		c.wallJumpedAt = c.elapsed
+	}
 	c.wallOffset = c.wall - c.elapsed
 	// The node itself is one vote in each median.
 	rates, leads, skews := []float64{1}, []time.Duration{0}, []time.Duration{0}

@@ -25,6 +25,8 @@ const (
 	Path = "/fencetx/exchange"
 	// Protocol is the value of the Upgrade header. Its version changes with any encoding in the stream.
 	Protocol = "fencetx-exchange/3"
+	// ShardMapHeader, in the request, says that the client derives its shard map from the changes in the description.
+	ShardMapHeader = "Fencetx-Shard-Map"
 	// ControlDraining means that the node completes the requests that it has started and refuses others.
 	ControlDraining = 1
 	// ControlSlow means that the node is much slower than its neighbours, which new requests should prefer.

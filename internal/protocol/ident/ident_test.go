@@ -45,7 +45,8 @@ func TestPathMatchesIndexList(t *testing.T) {
 }
 
 func TestString(t *testing.T) {
-	for expected, actual := range map[string]string{"/": Path("").String(), "/0/300": buildPath([]uint32{0, 300}).String(), "1.2.3": TransactionID{1, 2, 3}.String()} {
+	for expected, actual := range map[string]string{"/": Path("").String(), "/0/300": buildPath([]uint32{0, 300}).String(),
+		"1.2.3": TransactionID{1, 2, 3}.String()} {
 		if actual != expected {
 			t.Errorf("String returned %q, expected %q", actual, expected)
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -34,16 +35,43 @@ func LocateShard(layout *topology.Topology, site, affinity, name string) (ident.
 }
 
 // LocateShards returns the shards that may own a record with the given site and affinity.
-func LocateShards(layout *topology.Topology, site, affinity string) ([]ident.GroupID, error) {
+func LocateShards(layout *topology.Topology, site, affinity string) ([]protocol.Owner, error) {
 	shard, err := LocateShard(layout, site, affinity, "")
 	switch {
 	case err != nil:
 		return nil, err
 	case affinity != "":
-		return []ident.GroupID{shard}, nil
+		return GetOwners(layout, shard), nil
 	default:
-		return layout.GetShards(site), nil
+		return GetOwners(layout, layout.ListOwners(site)...), nil
 	}
+}
+
+// GetOwners returns shards with their epochs in layout.
+func GetOwners(layout *topology.Topology, shards ...ident.GroupID) []protocol.Owner {
+	owners := make([]protocol.Owner, len(shards))
+	for index, shard := range shards {
+		owners[index] = protocol.Owner{Shard: shard, Epoch: layout.GetOwnershipEpoch(shard)}
+	}
+	return owners
+}
+
+// GetShardIDs is the inverse of GetOwners.
+func GetShardIDs(owners []protocol.Owner) []ident.GroupID {
+	return container.ConvertSlice(owners, func(owner protocol.Owner) ident.GroupID { return owner.Shard })
+}
+
+// RelocateKey returns the owner of a movable key, which shard owns or has owned.
+func RelocateKey(layout *topology.Topology, shard ident.GroupID, key protocol.Key) ident.GroupID {
+	return layout.LocateKey(GetSite(layout, shard, key), key.GetHashedName())
+}
+
+// ListFormerOwners returns owner, and then each shard that owned its records before the previous one did.
+func ListFormerOwners(layout *topology.Topology, owner ident.GroupID) (shards []ident.GroupID) {
+	for ; owner != 0; owner = layout.GetGroup(owner).Source {
+		shards = append(shards, owner)
+	}
+	return shards
 }
 
 // LocateCall is LocateShard for the target of a call. An empty site, affinity and name give shard 0, which
@@ -80,19 +108,24 @@ func GetSite(layout *topology.Topology, shard ident.GroupID, key protocol.Key) s
 // CheckGroupIsKnown returns a retryable error if group may belong to a site that was added after layout.
 func CheckGroupIsKnown(layout *topology.Topology, group ident.GroupID) *txerror.Error {
 	if layout.MayAddGroup(group) {
-		return txerror.New(txerror.Unavailable, "group %d is not in version %d of the topology, which is the newest that the node has", group, layout.GetVersion())
+		return txerror.New(txerror.Unavailable, "group %d is not in version %d of the topology, which is the newest that the node has",
+			group, layout.GetVersion())
 	}
 	return nil
 }
 
-// CheckPlacement returns an error unless LocateRecord can return shard and key.
+// CheckPlacement returns an error unless LocateRecord can return shard and key, for layout or an earlier version.
 func CheckPlacement(layout *topology.Topology, shard ident.GroupID, key protocol.Key) error {
 	if err := CheckGroupIsKnown(layout, shard); err != nil {
 		return err
 	}
+	if layout.HasShard(shard) && layout.IsSplitUnfinished(shard) {
+		// The client may have learned of the move from another node.
+		shard = layout.GetGroup(shard).Source
+	}
 	affinity, name := key.SplitName()
 	expectedShard, expectedKey, err := LocateRecord(layout, GetSite(layout, shard, key), affinity, name)
-	if err == nil && (shard != expectedShard || key != expectedKey) {
+	if err == nil && (!layout.IsSplitFrom(expectedShard, shard) || key != expectedKey) {
 		return txerror.New(txerror.InvalidArgument, "key %.64q in space %d is not an application record of shard %d", key.Name, key.Space, shard)
 	}
 	return err

@@ -85,7 +85,8 @@ func checkQueries(t *rapid.T, knowledge Knowledge, model map[statement]bool, own
 	if _, actual := knowledge.FindInheritingAncestor(owner, requester); actual != hasInherited {
 		t.Fatalf("FindHeir(%s, %s) is %t in %v", owner, requester, actual, knowledge)
 	}
-	if isCovered := slices.ContainsFunc(knowledge, func(fact Fact) bool { return fact.Covers(owner) }); isCovered != hasEnded || knowledge.HasEnded(owner) != hasEnded {
+	if isCovered := slices.ContainsFunc(knowledge, func(fact Fact) bool { return fact.Covers(owner) }); isCovered != hasEnded ||
+		knowledge.HasEnded(owner) != hasEnded {
 		t.Fatalf("%s has Covers=%t and HasEnded=%t in %v", owner, isCovered, knowledge.HasEnded(owner), knowledge)
 	}
 }

@@ -38,14 +38,14 @@ func TestTokenReachesNeitherPlainHTTPNorARedirectTarget(t *testing.T) {
 
 func BenchmarkAuthenticateRequest(b *testing.B) {
 	list, path := &ClientList{}, filepath.Join(b.TempDir(), "clients.toml")
-	token, err := list.IssueToken("client", []Right{RightApplication})
+	token, err := list.IssueToken(Client{Name: "client", Rights: []Right{RightApplication}})
 	if err == nil {
 		err = config.WriteFile(path, list)
 	}
 	if err != nil {
 		b.Fatal(err)
 	}
-	authenticator, err := NewAuthenticator(path)
+	authenticator, err := NewAuthenticator(path, nil)
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.Header.Set("Authorization", "Bearer "+token)
 	for err == nil && b.Loop() {

@@ -3,8 +3,11 @@ package auth
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,78 +20,23 @@ import (
 // reloadInterval bounds the delay between a change of the clients file and its effect.
 const reloadInterval = 500 * time.Millisecond
 
-// fingerprintLength hexadecimal digits of a token's hash tell it from other tokens that have had its name.
-const fingerprintLength = 12
+// callerMap is indexed by the hash of a token. It is immutable.
+type callerMap map[[sha256.Size]byte]*Caller
 
-// Caller is the authenticated sender of a request. It is immutable.
-type Caller struct {
-	Name     string
-	rights   []Right
-	validity context.Context
-	revoke   context.CancelFunc
-	// principal has Name and the fingerprint of the token. It is empty for a caller without a token.
-	principal string
-}
-
-// Anonymous is every caller of a node that does not authenticate, and the node's own code.
-var Anonymous = &Caller{rights: knownRights, validity: context.Background()}
-
-func newRevocableCaller(name string, rights []Right) *Caller {
-	caller := &Caller{Name: name, rights: rights}
-	caller.validity, caller.revoke = context.WithCancel(context.Background())
-	return caller
-}
-
-// GetPrincipal returns the protocol.Request.Principal of the caller's requests.
-func (c *Caller) GetPrincipal() string { return cmp.Or(c.principal, c.Name) }
-
-// IsRevoked reports whether the caller's token is revoked, or its rights have changed.
-func (c *Caller) IsRevoked() bool { return c.validity.Err() != nil }
-
-// HasRight reports whether the caller has right, or one that includes it.
-func (c *Caller) HasRight(right Right) bool {
-	return slices.Contains(c.rights, right) || right == RightMetrics && c.HasRight(RightOperator)
-}
-
-// CheckRight returns a PermissionDenied error unless the caller has right.
-func (c *Caller) CheckRight(right Right) error {
-	if c.HasRight(right) {
-		return nil
-	}
-	return txerror.New(txerror.PermissionDenied, "client %q does not have the right %q", c.Name, right)
-}
-
-// CallOnRevocation arranges a call of function once the caller's token is revoked or its rights change.
-func (c *Caller) CallOnRevocation(function func()) (stop func() bool) {
-	return context.AfterFunc(c.validity, function)
-}
-
-type callerKey struct{}
-
-// WithCaller returns a context for which GetCaller returns caller.
-func WithCaller(ctx context.Context, caller *Caller) context.Context {
-	return context.WithValue(ctx, callerKey{}, caller)
-}
-
-// GetCaller returns the caller of the request that ctx derives from, or Anonymous.
-func GetCaller(ctx context.Context) *Caller {
-	if caller, exists := ctx.Value(callerKey{}).(*Caller); exists {
-		return caller
-	}
-	return Anonymous
-}
-
-// Authenticator maps tokens to callers, following the changes of a clients file.
+// Authenticator maps tokens to callers. It follows a clients file, and the tokens that the cluster stores.
 type Authenticator struct {
-	path string
-	// callers is indexed by token hash. A reload replaces the map.
-	callers atomic.Pointer[map[string]*Caller]
+	Freshness Freshness
+
+	path                        string
+	reportRefusal               protocol.RefusalReporter
+	fileCallers, clusterCallers atomic.Pointer[callerMap]
 }
 
-// NewAuthenticator reads the clients file at path.
-func NewAuthenticator(path string) (*Authenticator, error) {
-	a := &Authenticator{path: path}
-	a.callers.Store(&map[string]*Caller{})
+// NewAuthenticator reads the clients file at path. reportRefusal may be nil.
+func NewAuthenticator(path string, reportRefusal protocol.RefusalReporter) (*Authenticator, error) {
+	a := &Authenticator{path: path, reportRefusal: reportRefusal, Freshness: Freshness{origin: time.Now()}}
+	a.fileCallers.Store(&callerMap{})
+	a.clusterCallers.Store(&callerMap{})
 	_, err := a.reloadClients()
 	return a, err
 }
@@ -106,7 +54,7 @@ func (a *Authenticator) WatchFile(ctx context.Context, logger *slog.Logger) {
 		}
 		isChanged, err := a.reloadClients()
 		if isChanged {
-			logger.Info("reloaded the clients file", "path", a.path, "client_count", len(*a.callers.Load()))
+			logger.Info("reloaded the clients file", "path", a.path, "client_count", len(*a.fileCallers.Load()))
 		}
 		if err == nil {
 			lastFailure = ""
@@ -122,38 +70,77 @@ func (a *Authenticator) reloadClients() (isChanged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	previous, next := *a.callers.Load(), make(map[string]*Caller, len(list.Clients))
-	for _, client := range list.Clients {
-		rights := slices.Sorted(slices.Values(client.Rights))
-		caller := previous[client.TokenHash]
-		if caller == nil || caller.Name != client.Name || !slices.Equal(caller.rights, rights) {
-			caller, isChanged = newRevocableCaller(client.Name, rights), true
-			caller.principal = protocol.NewPrincipal(client.Name, client.TokenHash[:fingerprintLength])
+	return a.replaceCallers(&a.fileCallers, list.Clients, nil), nil
+}
+
+// SetClusterClients replaces the clients that the cluster stores, which must be valid. Its calls must not overlap.
+func (a *Authenticator) SetClusterClients(clients []Client) {
+	a.replaceCallers(&a.clusterCallers, clients, &a.Freshness)
+}
+
+// replaceCallers keeps the Caller of each unchanged client, and revokes the others.
+func (a *Authenticator) replaceCallers(target *atomic.Pointer[callerMap], clients []Client, freshness *Freshness) (isChanged bool) {
+	previous, next := *target.Load(), make(callerMap, len(clients))
+	for _, client := range clients {
+		var hash [sha256.Size]byte
+		_, _ = hex.Decode(hash[:], []byte(client.TokenHash)) // The client is valid.
+		client.Rights = slices.Sorted(slices.Values(client.Rights))
+		caller := previous[hash]
+		if caller == nil || !reflect.DeepEqual(caller.client, client) {
+			caller, isChanged = newTokenCaller(client, a.reportRefusal), true
+			caller.freshness = freshness
+			if client.Refusal != nil {
+				caller.revoke(client.Refusal)
+			}
 		}
-		next[client.TokenHash] = caller
+		next[hash] = caller
 	}
-	a.callers.Store(&next)
+	target.Store(&next)
 	for hash, caller := range previous {
-		if next[hash] != caller {
-			caller.revoke()
+		if successor := next[hash]; successor == nil {
+			caller.revoke(errUnknownToken)
 			isChanged = true
+		} else if successor != caller {
+			caller.revoke(cmp.Or(successor.client.Refusal, errTokenChanged))
 		}
 	}
-	return isChanged, nil
+	return isChanged
+}
+
+var (
+	errUnknownToken = txerror.New(txerror.Unauthenticated, "the token is revoked, or is neither in this node's clients file nor issued by this cluster")
+	errTokenChanged = txerror.New(txerror.Unavailable, "the token's settings have changed; repeat the request")
+)
+
+// ListFileClients returns the clients of the file, in no order.
+func (a *Authenticator) ListFileClients() (clients []Client) {
+	for _, caller := range *a.fileCallers.Load() {
+		clients = append(clients, caller.client)
+	}
+	return clients
 }
 
 // AuthenticateRequest returns the owner of the request's token: a Bearer token or, because a browser can
-// prompt only for that, the password of Basic authentication.
+// prompt only for that, the password of Basic authentication. With an error, it returns nil unless it knows the token.
 func (a *Authenticator) AuthenticateRequest(request *http.Request) (*Caller, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		_, token, _ = request.BasicAuth()
 	}
 	if token == "" {
-		return nil, txerror.New(txerror.Unauthenticated, "the request has no token; send the header \"Authorization: Bearer TOKEN\", or set --token-file or %s", tokenFileVariable)
+		return nil, txerror.New(txerror.Unauthenticated,
+			"the request has no token; send the header \"Authorization: Bearer TOKEN\", or set --token-file or %s", tokenFileVariable)
 	}
-	if caller := (*a.callers.Load())[hashToken(strings.TrimSpace(token))]; caller != nil {
-		return caller, nil
+	hash := sha256.Sum256([]byte(strings.TrimSpace(token)))
+	caller := (*a.fileCallers.Load())[hash]
+	if caller == nil {
+		if err := a.Freshness.wait(); err != nil {
+			return nil, err
+		}
+		caller = (*a.clusterCallers.Load())[hash]
 	}
-	return nil, txerror.New(txerror.Unauthenticated, "the token is revoked, or is not in this node's clients file")
+	if caller == nil {
+		return nil, errUnknownToken
+	}
+	return caller, caller.checkRevocation()
 }

@@ -11,11 +11,17 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
+	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// Right is a class of endpoints. RightOperator includes RightMetrics, and no other right includes another.
+// Right is a class of endpoints. RightOperator includes all but RightApplication, and RightViewer includes RightMetrics.
 type Right string
 
 const (
@@ -25,20 +31,77 @@ const (
 	RightOperator Right = "operator"
 	// RightMetrics covers only /metrics, which has no record's name or value.
 	RightMetrics Right = "metrics"
+	// RightViewer covers status, inspection and the dashboard, and changes nothing.
+	RightViewer Right = "viewer"
+	// RightBackup covers backups, and so the reading of every record.
+	RightBackup Right = "backup"
 )
 
-var knownRights = []Right{RightApplication, RightOperator, RightMetrics}
+var knownRights = []Right{RightApplication, RightOperator, RightMetrics, RightViewer, RightBackup}
+
+// ParseRights converts names without checking them.
+func ParseRights(names []string) []Right {
+	return container.ConvertSlice(names, func(name string) Right { return Right(name) })
+}
+
+// maxSettingBytes bounds the attributes of a token, which travel with its transactions' calls, and its list of methods.
+const maxSettingBytes = 4096
 
 // tokenPrefix lets a secret scanner recognize a token.
 const tokenPrefix = "fencetx_"
 
-var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
+var (
+	namePattern        = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
+	allowedNamePattern = regexp.MustCompile(`^[^\s\pC*]+\*?$`)
+)
 
 // Client is one credential as the nodes know it.
 type Client struct {
 	Name      string  `toml:"name" json:"name"`
 	Rights    []Right `toml:"rights" json:"rights"`
 	TokenHash string  `toml:"token-sha256" json:"-"`
+	// Allow has the only methods and procedures that the client may call, unless it is empty.
+	Allow []string `toml:"allow,omitempty" json:"allow,omitempty"`
+	// Attributes has elements of the form KEY=VALUE.
+	Attributes []string `toml:"attributes,omitempty" json:"attributes,omitempty"`
+	// RateLimit is in requests per second, or 0.
+	RateLimit uint32     `toml:"rate-limit,omitempty" json:"rateLimit,omitempty"`
+	ExpiresAt *time.Time `toml:"expires-at,omitempty" json:"expiresAt,omitempty"`
+	// Refusal, unless nil, answers each request with a token that the cluster stores.
+	Refusal *txerror.Error `toml:"-" json:"-"`
+}
+
+// Validate returns an error that names the first malformed field of c.
+func (c *Client) Validate() error {
+	hash, hashErr := hex.DecodeString(c.TokenHash)
+	isMalformed := func(name string) bool { return !allowedNamePattern.MatchString(name) }
+	switch {
+	case !namePattern.MatchString(c.Name):
+		return fmt.Errorf("client name %q does not match %s", c.Name, namePattern)
+	case len(c.Rights) == 0 || slices.ContainsFunc(c.Rights, isUnknownRight):
+		return fmt.Errorf("client %q has the rights %q; expected one or more of %q", c.Name, c.Rights, knownRights)
+	case hashErr != nil || len(hash) != sha256.Size || c.TokenHash != hex.EncodeToString(hash):
+		return fmt.Errorf("token-sha256 of client %q is not %d lower-case hexadecimal digits", c.Name, 2*sha256.Size)
+	case max(len(strings.Join(c.Allow, ",")), len(strings.Join(c.Attributes, ","))) > maxSettingBytes:
+		return fmt.Errorf("the allowed names or the attributes of client %q have more than %d bytes", c.Name, maxSettingBytes)
+	case slices.ContainsFunc(c.Allow, isMalformed):
+		return fmt.Errorf("client %q allows %q; expected names without white space, with at most a * at their end", c.Name, c.Allow)
+	}
+	_, err := ParseAttributes(c.Attributes)
+	return err
+}
+
+// ParseAttributes returns the sorted values of each key in pairs, whose elements have the form KEY=VALUE.
+func ParseAttributes(pairs []string) (map[string][]string, error) {
+	attributes := map[string][]string{}
+	for _, pair := range slices.Compact(slices.Sorted(slices.Values(pairs))) {
+		key, value, _ := strings.Cut(pair, "=")
+		if !namePattern.MatchString(key) || value == "" || !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
+			return nil, fmt.Errorf("attribute %.128q is not KEY=VALUE, with a key that matches %s and a printable value", pair, namePattern)
+		}
+		attributes[key] = append(attributes[key], value)
+	}
+	return attributes, nil
 }
 
 // ClientList is the content of a clients file.
@@ -65,16 +128,14 @@ func LoadClientList(path string) (*ClientList, error) {
 func validateClients(clients []Client) error {
 	names, hashes := map[string]bool{}, map[string]bool{}
 	for _, client := range clients {
-		hash, err := hex.DecodeString(client.TokenHash)
-		switch {
-		case !namePattern.MatchString(client.Name):
-			return fmt.Errorf("client name %q does not match %s", client.Name, namePattern)
-		case names[client.Name]:
+		if err := client.Validate(); err != nil {
+			return err
+		}
+		if names[client.Name] {
 			return fmt.Errorf("client %q already exists", client.Name)
-		case len(client.Rights) == 0 || slices.ContainsFunc(client.Rights, isUnknownRight):
-			return fmt.Errorf("client %q has the rights %q; expected one or more of %q", client.Name, client.Rights, knownRights)
-		case err != nil || len(hash) != sha256.Size || client.TokenHash != hex.EncodeToString(hash) || hashes[client.TokenHash]:
-			return fmt.Errorf("token-sha256 of client %q is repeated or is not %d lower-case hexadecimal digits", client.Name, 2*sha256.Size)
+		}
+		if hashes[client.TokenHash] {
+			return fmt.Errorf("token-sha256 of client %q is repeated", client.Name)
 		}
 		names[client.Name], hashes[client.TokenHash] = true, true
 	}
@@ -84,9 +145,9 @@ func validateClients(clients []Client) error {
 func isUnknownRight(right Right) bool { return !slices.Contains(knownRights, right) }
 
 // IssueToken adds a client and returns its token, which cannot be recovered from the list.
-func (l *ClientList) IssueToken(name string, rights []Right) (string, error) {
-	token := tokenPrefix + rand.Text()
-	clients := append(slices.Clip(l.Clients), Client{Name: name, Rights: rights, TokenHash: hashToken(token)})
+func (l *ClientList) IssueToken(client Client) (token string, _ error) {
+	token, client.TokenHash = NewToken()
+	clients := append(slices.Clip(l.Clients), client)
 	if err := validateClients(clients); err != nil {
 		return "", err
 	}
@@ -104,7 +165,9 @@ func (l *ClientList) RemoveClient(name string) error {
 	return nil
 }
 
-func hashToken(token string) string {
-	hash := sha256.Sum256([]byte(token))
-	return hex.EncodeToString(hash[:])
+// NewToken returns a random token and its Client.TokenHash.
+func NewToken() (token, hash string) {
+	token = tokenPrefix + rand.Text()
+	digest := sha256.Sum256([]byte(token))
+	return token, hex.EncodeToString(digest[:])
 }

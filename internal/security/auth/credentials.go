@@ -31,6 +31,12 @@ const idleConnectionTimeout = 30 * time.Second
 // tokenPattern is the syntax of a Bearer token in RFC 6750.
 var tokenPattern = regexp.MustCompile(`^[\w.~+/-]+=*$`)
 
+// userAgent is nil unless the process runs a command.
+var userAgent atomic.Pointer[string]
+
+// SetUserAgent names the command of this process in its requests with a token, for the audit log.
+func SetUserAgent(name string) { userAgent.Store(&name) }
+
 // Credentials are what a client needs for https URLs. fencetx.ClientConfig describes the fields.
 type Credentials struct {
 	Token, TokenFile, CAFile string
@@ -148,10 +154,14 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if token != "" {
 		request = request.Clone(request.Context())
 		request.Header.Set("Authorization", "Bearer "+token)
+		if name := userAgent.Load(); name != nil {
+			request.Header.Set("User-Agent", *name)
+		}
 	}
 	response, err := t.secure.RoundTrip(request)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return nil, CredentialsError{txerror.New(txerror.Unauthenticated, "%s: %v; check the host name, and --ca-file or %s", request.URL.Host, err, caFileVariable)}
+		return nil, CredentialsError{txerror.New(txerror.Unauthenticated, "%s: %v; check the host name, and --ca-file or %s",
+			request.URL.Host, err, caFileVariable)}
 	}
 	return response, err
 }

@@ -24,13 +24,13 @@ func (s *PeerSet) GetOrCreateCaller(node ident.NodeID) *Caller {
 		s.callers = map[ident.NodeID]*Caller{}
 	}
 	if s.callers[node] == nil {
-		s.callers[node] = newRevocableCaller(peerName, []Right{RightOperator})
+		s.callers[node] = newRevocableCaller(Client{Name: peerName, Rights: []Right{RightOperator}})
 	}
 	return s.callers[node]
 }
 
 // RevokeCaller ends the present and future streams of node.
-func (s *PeerSet) RevokeCaller(node ident.NodeID) { s.GetOrCreateCaller(node).revoke() }
+func (s *PeerSet) RevokeCaller(node ident.NodeID) { s.GetOrCreateCaller(node).revoke(nil) }
 
 // ClearRevocations lets the revoked nodes start streams again.
 func (s *PeerSet) ClearRevocations() {

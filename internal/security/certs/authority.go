@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	// backdatePeriod keeps a new certificate valid when the issuer's or a verifier's wall clock is wrong.
+	// backdatePeriod keeps a new certificate valid when the issuer's or a verifier's wall clock is wrong. A short-lived
+	// one gets less, so that the last quarter of its validity, in which it counts as overdue, is not all of its use.
 	backdatePeriod = 30 * 24 * time.Hour
 	validityPeriod = 10 * 365 * 24 * time.Hour
-	// serverValidityPeriod keeps the client port's certificate within the 825 days that macOS and iOS accept, which
+	// MaxServerValidity keeps the client port's certificate within the 825 days that macOS and iOS accept, which
 	// count both NotBefore and NotAfter.
-	serverValidityPeriod = 824*24*time.Hour - backdatePeriod
+	MaxServerValidity = 824*24*time.Hour - backdatePeriod
 )
 
 // Authority is the certificate authority (CA) of one cluster. Nodes do not need its private key.
@@ -89,7 +90,7 @@ func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate, period
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdatePeriod), now.Add(period)
+	template.NotBefore, template.NotAfter = now.Add(-min(backdatePeriod, period/4)), now.Add(period)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, err

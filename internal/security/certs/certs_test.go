@@ -44,7 +44,8 @@ func issueNode(t *testing.T, authority *Authority, nodeID ident.NodeID) *Credent
 
 func writeCredentials(t *testing.T, credentials *Credentials) Files {
 	directory := filepath.Join(t.TempDir(), "certs")
-	files := Files{CAFile: filepath.Join(directory, "ca.crt"), CertificateFile: filepath.Join(directory, "node.crt"), KeyFile: filepath.Join(directory, "node.key")}
+	files := Files{CAFile: filepath.Join(directory, "ca.crt"), CertificateFile: filepath.Join(directory, "node.crt"),
+		KeyFile: filepath.Join(directory, "node.key")}
 	requireNoError(t, credentials.WriteFiles(files))
 	return files
 }
@@ -161,7 +162,7 @@ func TestInvalidIdentitiesAreNotIssued(t *testing.T) {
 
 func TestServerCertificateMeetsRulesOfMacOS(t *testing.T) {
 	t.Chdir(t.TempDir())
-	requireNoError(t, createAuthority(t, "cluster").WriteServerFiles([]string{"node.example"}, "server.pem", "key.pem"))
+	requireNoError(t, createAuthority(t, "cluster").WriteServerFiles([]string{"node.example"}, 0, "server.pem", "key.pem"))
 	keyPair, err := loadKeyPair("server.pem", "key.pem")
 	requireNoError(t, err)
 	requireNoError(t, keyPair.Leaf.VerifyHostname("node.example"))

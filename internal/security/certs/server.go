@@ -6,12 +6,13 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
+	"time"
 )
 
 // WriteServerFiles issues and stores the certificate of a client port at hosts. It is also valid for
 // loopback, so that a probe on the node's own machine can verify it. It has no Identity, so it cannot
-// act as a node.
-func (a *Authority) WriteServerFiles(hosts []string, certificateFile, keyFile string) error {
+// act as a node. A validity of 0 stands for MaxServerValidity.
+func (a *Authority) WriteServerFiles(hosts []string, validity time.Duration, certificateFile, keyFile string) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "fencetx client port"},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -26,7 +27,7 @@ func (a *Authority) WriteServerFiles(hosts []string, certificateFile, keyFile st
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	keyPair, err := generateKeyPair(template, &a.keyPair, serverValidityPeriod)
+	keyPair, err := generateKeyPair(template, &a.keyPair, cmp.Or(validity, MaxServerValidity))
 	if err != nil {
 		return fmt.Errorf("issue certificate for hosts %q: %w", hosts, err)
 	}
@@ -43,4 +44,10 @@ func VerifyServerFiles(hosts []string, certificateFile, keyFile string) error {
 		err = cmp.Or(err, keyPair.Leaf.VerifyHostname(host))
 	}
 	return err
+}
+
+// HasIssued reports whether the CA has signed the first certificate in certificateFile.
+func (a *Authority) HasIssued(certificateFile string) bool {
+	certificates, err := loadCertificates(certificateFile)
+	return err == nil && certificates[0].CheckSignatureFrom(a.keyPair.Leaf) == nil
 }

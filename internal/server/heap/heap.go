@@ -63,7 +63,7 @@ func paceCollector(ctx context.Context, pages *prefaulter) {
 		// The collector scales its roots by GOGC too.
 		scaledBytes := max(liveBytes+stackBytes, minLiveBytes)
 		growthBytes := max(scaledBytes, minGrowthBytes, reservedBytes.Load())
-		maxGrowthBytes := max(growthBytes, minGrowthBytes+extraGrowthBytes*uint64(min(runtime.GOMAXPROCS(0), maxProcessorCount)-1))
+		maxGrowthBytes := max(growthBytes, minGrowthBytes+extraGrowthBytes*uint64(min(resource.GetProcessorLimit(), maxProcessorCount)-1))
 		if time.Since(collectedAt) < collectionInterval {
 			growthBytes = maxGrowthBytes
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/socket"
 )
 
@@ -89,7 +89,7 @@ func WithConnection(ctx context.Context, connection net.Conn) context.Context {
 	if session, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
 		connection = session.NetConn()
 	}
-	return context.WithValue(context.WithValue(ctx, hosting.RemoteCallerKey{}, true), connectionKey{}, connection)
+	return context.WithValue(context.WithValue(ctx, nodeapi.RemoteCallerKey{}, true), connectionKey{}, connection)
 }
 
 // GetConnection returns the connection of the request that ctx derives from, or nil.

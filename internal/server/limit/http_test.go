@@ -77,7 +77,8 @@ func TestLargeBodiesAreChargedForTheirDecodedFormAndLeaveRoomForSmallOnes(t *tes
 	smallCount := 0
 	largeCount := sendRequests(bodyBytes, func() { smallCount = sendRequests(1000, func() {}) })
 	if usedBytes := budget.usedBytes.Load(); largeCount != 5 || smallCount < 400 || usedBytes != 0 {
-		t.Errorf("%d large and %d small requests were pending, and %d bytes are not released; expected 5, at least 400 and 0", largeCount, smallCount, usedBytes)
+		t.Errorf("%d large and %d small requests were pending, and %d bytes are not released; expected 5, at least 400 and 0",
+			largeCount, smallCount, usedBytes)
 	}
 }
 

@@ -30,6 +30,7 @@ func AddGaps(status *adminv1.DirectoryStatus, layout *topology.Topology, reports
 	for _, report := range reports {
 		name := layout.GetGroup(report.Shard).Name
 		status.Gaps = append(status.Gaps, ConvertGaps(layout, report)...)
+		addCoverage(status, layout, report)
 		if report.IsComplete {
 			status.CheckedShards = append(status.CheckedShards, name)
 		}

@@ -13,9 +13,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/engine/progress"
+	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
+
+// maxAwaitedNames bounds the status of a large cluster, in which every leader waits for every node after a start.
+const maxAwaitedNames = 64
 
 // AddReplicas sets the instance, the replicas and the unfinished restore of node.
 func AddReplicas(node *adminv1.NodeStatus, status *engine.Status) {
@@ -28,16 +31,18 @@ func AddReplicas(node *adminv1.NodeStatus, status *engine.Status) {
 
 func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1.ReplicaStatus {
 	layout, step, history := status.Topology, status.Steps[group.Group], status.Progress[group.Group]
+	awaitedNodes := slices.Concat(group.WaitingFor, history.AwaitedWitnesses)
 	replica := &adminv1.ReplicaStatus{
 		Group: layout.GetGroup(group.Group).Name, GroupId: uint32(group.Group), Role: string(group.Role), Term: group.Term,
 		CheckpointIndex: group.CheckpointIndex, AppliedIndex: group.AppliedIndex, CommitIndex: group.CommitIndex, LastIndex: group.LastIndex,
 		IsRecovered: group.IsRecovered, IsReceivingSnapshot: group.IsReceivingSnapshot,
-		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(slices.Concat(group.WaitingFor, history.AwaitedWitnesses)),
+		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(awaitedNodes[:min(len(awaitedNodes), maxAwaitedNames)]),
 		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
 		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed,
 		WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
 		LastTerm: cmp.Or(history.LoggedMark.Term, group.LastTerm), IsEmpty: group.IsCheckpointLost, IsDivergent: group.IsDivergent,
-		IsRefusing: history.IsRefusing, HasBlankQuorum: group.HasBlankQuorum, LogTime: convertUnixTime(history.LoggedAt),
+		AwaitsTopology: slices.Contains(status.ShardsAwaitingTopology, group.Group),
+		IsRefusing:     history.IsRefusing, HasBlankQuorum: group.HasBlankQuorum, LogTime: convertUnixTime(history.LoggedAt),
 		Loss: convertLoss(layout, history.Loss), AcceptedLoss: convertLoss(layout, history.AcceptedLoss),
 	}
 	if !group.IsCheckpointDamaged {
@@ -50,7 +55,7 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 	return replica
 }
 
-func convertLoss(layout *topology.Topology, loss progress.Loss) *adminv1.LossEvidence {
+func convertLoss(layout *topology.Topology, loss lossdetection.Loss) *adminv1.LossEvidence {
 	if loss.Witness == 0 {
 		return nil
 	}

@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/container/prefetch"
-
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/server/scheduler/goroutine"
 )
@@ -344,7 +342,6 @@ type parker struct {
 func (p *parker) Park() {
 	if !p.hasArrival.Load() {
 		p.waitForUnpark()
-		prefetch.CallerFrames()
 	}
 	p.suspended = nil
 	p.hasArrival.Store(false)

@@ -20,7 +20,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/internal/server/service"
@@ -58,7 +58,7 @@ func loadNodeConfig(b testing.TB) *config.Node {
 
 // startService returns the URL of a Service. isSlow may be nil.
 func startService(b testing.TB, node *config.Node, submitter dispatch.Submitter[engine.Ticket], isSlow func() bool) string {
-	mux, policy := http.NewServeMux(), hosting.Policy{IsPublic: map[string]bool{"benchmark": true}}
+	mux, policy := http.NewServeMux(), nodeapi.Policy{IsPublic: map[string]bool{"benchmark": true}}
 	s := service.New(submitter, node, policy, limit.NewBudget(node.Tuning.MaxPendingBytes), &batching.Schedule{})
 	s.IsSlow = isSlow
 	s.Mount(mux)

@@ -8,7 +8,6 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
-	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
 // CallFirst implements rpc.TransactionServiceHandler.
@@ -35,7 +34,7 @@ func (s *Service) CallFirst(ctx context.Context, call *connect.Request[rpc.CallF
 }
 
 // authorizeAlternatives refuses the whole request if caller may not make one of its calls.
-func (s *Service) authorizeAlternatives(caller *auth.Caller, arguments []byte) error {
+func (s *Service) authorizeAlternatives(caller sender, arguments []byte) error {
 	alternatives, err := protocol.ParseAlternatives(arguments)
 	if err != nil {
 		return err

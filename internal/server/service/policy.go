@@ -4,29 +4,31 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
+	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Request) error {
+func (s *Service) authorizeProcedure(caller sender, request *protocol.Request) error {
 	name := request.Procedure
 	if name == query.ProcedureName {
 		return s.authorizeQuery(caller, request)
 	}
 	if name == topologyrecord.SitesProcedureName && request.Kind == protocol.RequestRunSnapshot {
-		if caller.CheckRight(auth.RightOperator) == nil {
-			return nil
-		}
-		return caller.CheckRight(auth.RightApplication)
+		return caller.CheckRight(auth.RightApplication, auth.RightBackup)
+	}
+	if err := caller.CheckProcedure(request.GetProcedureName()); err != nil {
+		return err
 	}
 	if strings.HasPrefix(name, protocol.OperatorPrefix) {
-		return caller.CheckRight(auth.RightOperator)
+		return s.authorizeCommand(caller, request)
 	}
 	if err := caller.CheckRight(auth.RightApplication); err != nil || name == idempotency.DeleteProcedure {
 		return err
@@ -34,7 +36,7 @@ func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Requ
 	name = request.GetProcedureName()
 	switch isPublic, exists := s.policy.IsPublic[name]; {
 	case isPublic && slices.Contains(s.policy.FaultProcedures, name):
-		return caller.CheckRight(auth.RightOperator)
+		return s.authorizeCommand(caller, request)
 	case isPublic:
 		return nil
 	case exists:
@@ -45,7 +47,20 @@ func (s *Service) authorizeProcedure(caller *auth.Caller, request *protocol.Requ
 	}
 }
 
-func (s *Service) authorizeRecord(caller *auth.Caller, name string) error {
+// authorizeCommand returns nil for an operator's procedure once the audit log has it.
+func (s *Service) authorizeCommand(caller sender, request *protocol.Request) error {
+	right := auth.RightOperator
+	if backup.IsBackupRequest(request) {
+		right = auth.RightBackup
+	}
+	if err := caller.CheckRight(right); err != nil {
+		return err
+	}
+	s.auditRequest(caller, audit.KindCommand, request, "")
+	return nil
+}
+
+func (s *Service) authorizeRecord(caller sender, name string) error {
 	if err := caller.CheckRight(auth.RightApplication); err != nil {
 		return err
 	}
@@ -56,18 +71,19 @@ func (s *Service) authorizeRecord(caller *auth.Caller, name string) error {
 	case s.isDevelopment || slices.ContainsFunc(s.policy.PublicPrefixes, isPrefix):
 		return nil
 	default:
-		return txerror.New(txerror.PermissionDenied, "record %.64q has none of the prefixes %q that the application passed to Registry.PublishRecords", name, s.policy.PublicPrefixes)
+		return txerror.New(txerror.PermissionDenied,
+			"record %.64q has none of the prefixes %q that the application passed to Registry.PublishRecords", name, s.policy.PublicPrefixes)
 	}
 }
 
-func (s *Service) getTopicAccess(topic string) hosting.TopicAccess {
+func (s *Service) getTopicAccess(topic string) nodeapi.TopicAccess {
 	if access, isRegistered := s.policy.Topics[topic]; isRegistered {
 		return access
 	}
-	return hosting.TopicAccess{CanRead: s.isDevelopment, CanEmit: s.isDevelopment}
+	return nodeapi.TopicAccess{CanRead: s.isDevelopment, CanEmit: s.isDevelopment}
 }
 
-func (s *Service) authorizeEvent(caller *auth.Caller, arguments []byte) error {
+func (s *Service) authorizeEvent(caller sender, arguments []byte) error {
 	event, err := changefeed.ParseEvent(arguments)
 	if err != nil {
 		return err
@@ -79,13 +95,16 @@ func (s *Service) authorizeEvent(caller *auth.Caller, arguments []byte) error {
 }
 
 // authorizeFeed lets an operator read every topic, as a backup shows every record.
-func (s *Service) authorizeFeed(caller *auth.Caller, arguments []byte) error {
-	query, err := changefeed.ParseQuery(arguments)
+func (s *Service) authorizeFeed(caller sender, request *protocol.Request) error {
+	query, err := changefeed.ParseQuery(request.Arguments)
 	if err != nil {
 		return err
 	}
-	if err := caller.CheckRight(auth.RightOperator); err == nil || len(query.Topics) == 0 {
-		return err
+	if caller.HasRight(auth.RightOperator) {
+		s.auditRequest(caller, audit.KindRead, request, "")
+		return nil
+	} else if len(query.Topics) == 0 {
+		return caller.CheckRight(auth.RightOperator)
 	}
 	for _, topic := range query.Topics {
 		if !s.getTopicAccess(topic).CanRead {

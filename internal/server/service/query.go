@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/builtin/query"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -81,15 +82,23 @@ func encodePage(site string, response *protocol.Response) (*rpc.ReadRangeRespons
 }
 
 // authorizeQuery is authorizeRecord for each name that a query may return. An operator may read any snapshot, as by a backup.
-func (s *Service) authorizeQuery(caller *auth.Caller, request *protocol.Request) error {
-	if request.Kind == protocol.RequestRunSnapshot && caller.CheckRight(auth.RightOperator) == nil {
+func (s *Service) authorizeQuery(caller sender, request *protocol.Request) error {
+	selection, err := query.DecodeRequest(request.Arguments)
+	if err != nil {
+		return err
+	}
+	path := rpc.TransactionServiceReadRangeProcedure
+	if selection.Index != "" {
+		path = rpc.TransactionServiceReadIndexProcedure
+	}
+	if err := caller.CheckPath(path); err != nil {
+		return err
+	}
+	if request.Kind == protocol.RequestRunSnapshot && caller.HasRight(auth.RightOperator) {
+		s.auditRequest(caller, audit.KindRead, request, "")
 		return nil
 	}
 	if err := caller.CheckRight(auth.RightApplication); err != nil {
-		return err
-	}
-	selection, err := query.DecodeRequest(request.Arguments)
-	if err != nil {
 		return err
 	}
 	if selection.Index != "" {

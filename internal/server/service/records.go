@@ -22,7 +22,9 @@ type recordRequest interface {
 }
 
 // executeAccess is executeOnHandle for an operation on the record that message names.
-func executeAccess[Message any](ctx context.Context, s *Service, message recordRequest, operation protocol.Operation, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
+func executeAccess[Message any](
+	ctx context.Context, s *Service, message recordRequest, operation protocol.Operation, convert func(protocol.Response) *Message,
+) (*connect.Response[Message], error) {
 	named := message.GetKey()
 	layout, err := s.getLayoutFor(ctx, named.GetSite())
 	if err != nil {

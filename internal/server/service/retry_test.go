@@ -135,7 +135,8 @@ func TestProxiedRepeatIsDefinite(t *testing.T) {
 		} {
 			_, opened := postJSON(t, url, "Begin", `{}`)
 			body := "{" + strings.Replace(testCase.fields, "HANDLE", fmt.Sprint(opened["handle"]), 1) + "}"
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/"+rpc.TransactionServiceName+"/"+testCase.method, strings.NewReader(body))
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+				url+"/"+rpc.TransactionServiceName+"/"+testCase.method, strings.NewReader(body))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -170,7 +171,7 @@ func TestEqualRequestsWithoutIDBothRun(t *testing.T) {
 	checkRepeat("Emit", fmt.Sprintf(`{"handle": %q, "event": {"topic": "notes"}}`, fields["handle"]))
 }
 
-// A node receives the same bytes in TestEqualRequestsWithoutIDBothRun, so it must run both requests (docs/limits.md).
+// A node receives the same bytes in TestEqualRequestsWithoutIDBothRun, so it must run both requests (docs/reference/limits.md).
 func TestUnmarkedRepeatWithoutIDRunsTwice(t *testing.T) {
 	cluster := startCluster(t)
 	_, fields := postJSON(t, cluster.GetURL(0), "Begin", `{}`)

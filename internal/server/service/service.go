@@ -15,15 +15,18 @@ import (
 	"github.com/galloway-freight/fencetx/internal/server/batching"
 
 	"github.com/galloway-freight/fencetx/directgrpc"
+	"github.com/galloway-freight/fencetx/internal/builtin/topologyrecord"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/dispatch"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
 	"github.com/galloway-freight/fencetx/internal/rpc"
+	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -41,11 +44,13 @@ type Service struct {
 	IsSlow func() bool
 	// GetInstance, unless nil, returns the same pointer until the node joins a cluster.
 	GetInstance func() *rpc.Instance
+	// Audit may be nil.
+	Audit *audit.Log
 
 	submitter   dispatch.Submitter[engine.Ticket]
 	node        *config.Node
 	description atomic.Pointer[description]
-	policy      hosting.Policy
+	policy      nodeapi.Policy
 	// isDevelopment opens the records that policy does not mention.
 	isDevelopment bool
 	tuning        config.Tuning
@@ -58,7 +63,7 @@ type Service struct {
 }
 
 // New returns the service of the node that node configures.
-func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy hosting.Policy, budget *limit.Budget,
+func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy nodeapi.Policy, budget *limit.Budget,
 	batches *batching.Schedule) *Service {
 	s := &Service{submitter: submitter, node: node,
 		policy: policy, isDevelopment: node.IsDevelopment(), tuning: node.Tuning, budget: budget, batches: batches}
@@ -69,9 +74,9 @@ func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy 
 
 // Mount adds the service's routes to mux.
 func (s *Service) Mount(mux *http.ServeMux) {
-	mux.Handle(withHeaderSender(directgrpc.NewHandler[rpc.TransactionServiceHandler](rpc.NewTransactionServiceHandler, s,
+	mux.Handle(s.withOrigin(withHeaderSender(directgrpc.NewHandler[rpc.TransactionServiceHandler](rpc.NewTransactionServiceHandler, s,
 		directgrpc.Options{MaxRequestBytes: exchange.MaxMessageBytes, MaxValueCount: 2 * exchange.MaxRenewalHandles,
-			MinCompressedBytes: minCompressedBytes, Interceptor: s.interceptRetry})))
+			MinCompressedBytes: minCompressedBytes, Interceptor: s.interceptRetry}))))
 	mux.HandleFunc("GET "+exchange.Path, s.serveStream)
 }
 
@@ -90,8 +95,28 @@ func (s *Service) Close() {
 
 // admitRequest decides whether caller may make request, and sets its Principal. It is the only path from
 // outside the process to procedures and records, so authorization belongs here. The engine checks the other fields.
-func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) error {
-	request.Principal = caller.GetPrincipal()
+func (s *Service) admitRequest(from sender, request *protocol.Request) error {
+	request.Principal = from.GetPrincipal()
+	err := from.CheckValidity()
+	if err == nil && startsWork(request.Kind) {
+		err = from.CountRequest()
+	}
+	if err != nil {
+		s.auditRequest(from, audit.KindRefusal, request, txerror.Convert(err).Message)
+		return err
+	}
+	if err = s.authorizeRequest(from, request); err != nil {
+		s.auditFailure(from, request, txerror.Convert(err))
+	}
+	return err
+}
+
+func (s *Service) authorizeRequest(caller sender, request *protocol.Request) error {
+	if path := getMethodPath(request); path != "" {
+		if err := caller.CheckPath(path); err != nil {
+			return err
+		}
+	}
 	switch request.Kind {
 	case protocol.RequestRun, protocol.RequestRunSnapshot, protocol.RequestCall:
 		return s.authorizeProcedure(caller, request)
@@ -106,7 +131,9 @@ func (s *Service) admitRequest(caller *auth.Caller, request *protocol.Request) e
 	case protocol.RequestEmit:
 		return s.authorizeEvent(caller, request.Arguments)
 	case protocol.RequestReadFeed:
-		return s.authorizeFeed(caller, request.Arguments)
+		return s.authorizeFeed(caller, request)
+	case protocol.RequestBegin:
+		return caller.CheckRight(auth.RightApplication, auth.RightOperator)
 	case protocol.RequestRenew:
 		return checkHandleCount(len(request.Handles))
 	}
@@ -142,18 +169,25 @@ func (s *Service) getDescription() *rpc.DescribeClusterResponse {
 
 func describeCluster(source *config.Cluster, nodeName string) *rpc.DescribeClusterResponse {
 	layout := source.GetTopology()
-	cluster := &rpc.DescribeClusterResponse{ClusterId: source.ID, NodeName: nodeName}
+	cluster := &rpc.DescribeClusterResponse{ClusterId: source.ID, NodeName: nodeName, ShardMapChanges: topologyrecord.EncodeChanges(layout.ListMapChanges())}
 	for _, change := range layout.Changes {
 		// A move changes nothing that a client uses.
 		if change.Kind != topology.ChangeMoveReplica {
 			cluster.Version++
 		}
 	}
-	for _, site := range layout.Sites {
-		message := &rpc.Site{Name: site.Name, IsAdded: site.IsAdded, ShardCount: uint32(len(site.Shards)), CoordinatorCount: uint32(len(site.Coordinators))}
+	leadsCoordinator := map[ident.NodeID]bool{}
+	for index := range layout.Groups {
+		if group := &layout.Groups[index]; group.Role == topology.RoleCoordinator {
+			leadsCoordinator[group.Replicas[0]] = true
+		}
+	}
+	for index, site := range layout.Sites {
+		shardCount, coordinatorCount := layout.CountInitialGroups(index)
+		message := &rpc.Site{Name: site.Name, IsAdded: site.IsAdded, ShardCount: uint32(shardCount), CoordinatorCount: uint32(coordinatorCount)}
 		for _, id := range site.Nodes {
 			member := source.GetMember(id)
-			message.Nodes = append(message.Nodes, &rpc.Node{Name: member.Name, Url: member.GetClientURL()})
+			message.Nodes = append(message.Nodes, &rpc.Node{Name: member.Name, Url: member.GetClientURL(), LeadsCoordinator: leadsCoordinator[id]})
 		}
 		for _, replica := range layout.GetGroup(site.Coordinators[0]).Replicas {
 			message.ReplicaSites = append(message.ReplicaSites, layout.Sites[layout.GetNode(replica).Site].Name)

@@ -124,7 +124,8 @@ func TestHTTPJSON(t *testing.T) {
 		text, err := json.Marshal(fields)
 		isMatch := strings.Contains(string(text), step.expectedText) && (step.expectedText != "{}" || len(fields) == 0)
 		if code := headers.Get(connecterror.HeaderCode); err != nil || code != step.expectedCode || !isMatch {
-			t.Errorf("step %d, %s %.100s: code %q, response %.400s, %v; expected code %q and %s", index, step.method, body, code, text, err, step.expectedCode, step.expectedText)
+			t.Errorf("step %d, %s %.100s: code %q, response %.400s, %v; expected code %q and %s", index, step.method,
+				body, code, text, err, step.expectedCode, step.expectedText)
 		}
 	}
 }

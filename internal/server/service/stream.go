@@ -18,6 +18,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
+	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -46,7 +47,7 @@ type clientStream struct {
 	queue   *exchange.Queue
 	alarm   *batching.Alarm
 	// caller is authenticated once, by the request that opened the stream.
-	caller   *auth.Caller
+	caller   sender
 	transfer *frameTransfer
 	// account receives the size of queue.
 	account     *limit.Connection
@@ -70,13 +71,19 @@ type batchCharge struct {
 func (s *Service) serveStream(writer http.ResponseWriter, request *http.Request) {
 	if upgrade := request.Header.Get("Upgrade"); upgrade != exchange.Protocol || request.ProtoMajor != 1 {
 		writer.Header().Set("Upgrade", exchange.Protocol)
-		http.Error(writer, fmt.Sprintf("Upgrade is %.64q over %s; this node supports %q over HTTP/1.1", upgrade, request.Proto, exchange.Protocol), http.StatusUpgradeRequired)
+		http.Error(writer, fmt.Sprintf("Upgrade is %.64q over %s; this node supports %q over HTTP/1.1", upgrade, request.Proto, exchange.Protocol),
+			http.StatusUpgradeRequired)
 		return
 	}
 	versionReplaced := s.node.Live.WatchVersion()
 	description, err := proto.Marshal(s.getDescription())
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	if request.Header.Get(exchange.ShardMapHeader) == "" && s.node.Live.GetTopology().HasInterleavedGroups() {
+		// The client would send one site's records to the shards of another.
+		http.Error(writer, "the cluster has added a site after a split; build the client with the current library", http.StatusUpgradeRequired)
 		return
 	}
 	defer s.streamCount.Add(-1)
@@ -100,7 +107,7 @@ func (s *Service) serveStream(writer http.ResponseWriter, request *http.Request)
 	if writeFrame(description) != nil {
 		return
 	}
-	c := &clientStream{service: s, queue: transfer.queue, caller: auth.GetCaller(request.Context()),
+	c := &clientStream{service: s, queue: transfer.queue, caller: sender{auth.GetCaller(request.Context()), audit.GetOrigin(request)},
 		transfer: transfer, account: limit.GetConnection(request.Context()),
 		closeStream: cancel, tickets: map[uint64]engine.Ticket{}}
 	c.alarm = s.batches.NewAlarm(c.queue.RequestBatch)
@@ -250,8 +257,9 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 	}
 	// A stored value must not keep its whole batch in memory.
 	request.Operation.Value.Bytes = bytes.Clone(request.Operation.Value.Bytes)
-	isReadWrite := request.Kind == protocol.RequestRun
-	ticket := c.service.submitter.Submit(request, func(response protocol.Response) {
+	isReadWrite, isFeed := request.Kind == protocol.RequestRun, request.Kind == protocol.RequestReadFeed
+	done := func(response protocol.Response) {
+		c.service.auditFailure(c.caller, request, response.Err)
 		c.mutex.Lock()
 		delete(c.tickets, id)
 		c.releaseCharge(charge)
@@ -264,11 +272,29 @@ func (c *clientStream) handleEntry(id uint64, request *protocol.Request, charge 
 			// The coordinator's log has already batched the commits.
 			c.alarm.Set(0)
 		}
-	})
+	}
+	if isFeed {
+		done = c.addFeedFilter(done)
+	}
+	ticket := c.service.submitter.Submit(request, done)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, isPending := c.tickets[id]; isPending {
 		c.tickets[id] = ticket
+	}
+}
+
+// addFeedFilter filters a page on a goroutine of its own, because the application's code must not run under an executor's mutex.
+func (c *clientStream) addFeedFilter(done func(protocol.Response)) func(protocol.Response) {
+	caller := c.caller.GetIdentity()
+	if caller == nil {
+		return done
+	}
+	return func(response protocol.Response) {
+		go func() {
+			response.Result = c.service.filterPage(caller, response.Result)
+			done(response)
+		}()
 	}
 }
 

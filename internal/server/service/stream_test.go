@@ -16,7 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/devcluster"
 	"github.com/galloway-freight/fencetx/internal/engine"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/exchange"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -100,7 +100,7 @@ func (silentSubmitter) Submit(*protocol.Request, func(protocol.Response)) engine
 
 func TestPendingRequestsPastTheLimitAreRefused(t *testing.T) {
 	s := &Service{submitter: silentSubmitter{}, budget: limit.NewBudget(1 << 30), drainContext: context.Background()}
-	c := &clientStream{service: s, caller: auth.Anonymous, queue: exchange.NewQueue(), tickets: map[uint64]engine.Ticket{}}
+	c := &clientStream{service: s, caller: sender{Caller: auth.Anonymous}, queue: exchange.NewQueue(), tickets: map[uint64]engine.Ticket{}}
 	if err := c.handleBatch(encodeRequests(maxPendingRequests + 1)); err != nil {
 		t.Fatal(err)
 	}
@@ -134,11 +134,11 @@ func sendRequests(connection io.ReadWriter, requestCount int) error {
 
 // BenchmarkAdmitRequest measures all that a request on a stream pays for authorization.
 func BenchmarkAdmitRequest(b *testing.B) {
-	s := &Service{policy: hosting.Policy{IsPublic: map[string]bool{"freight.book": true, "freight.ops": false}}}
+	s := &Service{policy: nodeapi.Policy{IsPublic: map[string]bool{"freight.book": true, "freight.ops": false}}}
 	request := &protocol.Request{Kind: protocol.RequestRun, Procedure: "freight.book"}
 	b.ReportAllocs()
 	for b.Loop() {
-		if err := s.admitRequest(auth.Anonymous, request); err != nil {
+		if err := s.admitRequest(sender{Caller: auth.Anonymous}, request); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -147,7 +147,7 @@ func BenchmarkAdmitRequest(b *testing.B) {
 // countRefusedRenewals returns how many of the renewals that follow beginCount pending requests are refused.
 func countRefusedRenewals(t *testing.T, budget *limit.Budget, beginCount, renewalCount int) int {
 	s := &Service{submitter: silentSubmitter{}, budget: budget, drainContext: context.Background()}
-	c := &clientStream{service: s, caller: auth.Anonymous, queue: exchange.NewQueue(), tickets: map[uint64]engine.Ticket{}}
+	c := &clientStream{service: s, caller: sender{Caller: auth.Anonymous}, queue: exchange.NewQueue(), tickets: map[uint64]engine.Ticket{}}
 	var renewals wire.Writer
 	for index := range renewalCount {
 		renewals.PutUint(uint64(beginCount+index) << 1)

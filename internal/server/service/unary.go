@@ -11,12 +11,9 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
-	"github.com/galloway-freight/fencetx/internal/dispatch"
-	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/rpc"
-	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -37,15 +34,17 @@ var outcomeMessages = map[protocol.Outcome]rpc.Outcome{
 
 // dispatchRequest admits and runs request.
 func (s *Service) dispatchRequest(ctx context.Context, request protocol.Request) protocol.Response {
-	if err := s.admitRequest(auth.GetCaller(ctx), &request); err != nil {
+	if err := s.admitRequest(getSender(ctx), &request); err != nil {
 		return protocol.Response{Err: txerror.Convert(err)}
 	}
 	request.TraceParent = protocol.GetTraceParent(ctx)
-	return dispatch.Local[engine.Ticket]{Submitter: s.submitter}.Dispatch(ctx, request)
+	return localDispatcher{s}.Dispatch(ctx, request)
 }
 
 // executeRequest runs request, and converts a successful response with convert.
-func executeRequest[Message any](ctx context.Context, s *Service, request protocol.Request, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
+func executeRequest[Message any](
+	ctx context.Context, s *Service, request protocol.Request, convert func(protocol.Response) *Message,
+) (*connect.Response[Message], error) {
 	response := s.dispatchRequest(ctx, request)
 	if request.Kind == protocol.RequestRun && response.Err != nil && response.Err.Reason == protocol.ReasonSiblingDeadlock {
 		// The caller's own retry may omit the age or reach another coordinator, and would then deadlock again.
@@ -80,7 +79,9 @@ func encodeFailure(ctx context.Context, request *protocol.Request, response prot
 }
 
 // executeOnHandle is executeRequest for a request that names a handle.
-func executeOnHandle[Message any](ctx context.Context, s *Service, handle string, request protocol.Request, convert func(protocol.Response) *Message) (*connect.Response[Message], error) {
+func executeOnHandle[Message any](
+	ctx context.Context, s *Service, handle string, request protocol.Request, convert func(protocol.Response) *Message,
+) (*connect.Response[Message], error) {
 	var err error
 	if request.Handle, err = protocol.ParseHandle(handle); err != nil {
 		return nil, connecterror.Encode(err)
@@ -123,7 +124,8 @@ func (s *Service) Run(ctx context.Context, call *connect.Request[rpc.RunRequest]
 func (s *Service) Begin(ctx context.Context, call *connect.Request[rpc.BeginRequest]) (*connect.Response[rpc.BeginResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestBegin, Timeout: convertMilliseconds(call.Msg.TimeoutMs), Age: clock.Timestamp(call.Msg.Age)}
 	return executeRequest(ctx, s, request, func(response protocol.Response) *rpc.BeginResponse {
-		return &rpc.BeginResponse{Handle: protocol.EncodeHandle(response.Handle), DeadlineMs: uint32(response.Deadline.Milliseconds()), Age: int64(response.Age)}
+		return &rpc.BeginResponse{Handle: protocol.EncodeHandle(response.Handle),
+			DeadlineMs: uint32(response.Deadline.Milliseconds()), Age: int64(response.Age)}
 	})
 }
 
@@ -171,9 +173,10 @@ func (s *Service) Abort(ctx context.Context, call *connect.Request[rpc.AbortRequ
 
 // GetOutcome implements rpc.TransactionServiceHandler.
 func (s *Service) GetOutcome(ctx context.Context, call *connect.Request[rpc.GetOutcomeRequest]) (*connect.Response[rpc.GetOutcomeResponse], error) {
-	return executeOnHandle(ctx, s, call.Msg.Handle, protocol.Request{Kind: protocol.RequestGetOutcome}, func(response protocol.Response) *rpc.GetOutcomeResponse {
-		return &rpc.GetOutcomeResponse{Outcome: outcomeMessages[response.Outcome], Timestamp: int64(response.Timestamp)}
-	})
+	return executeOnHandle(ctx, s, call.Msg.Handle, protocol.Request{Kind: protocol.RequestGetOutcome},
+		func(response protocol.Response) *rpc.GetOutcomeResponse {
+			return &rpc.GetOutcomeResponse{Outcome: outcomeMessages[response.Outcome], Timestamp: int64(response.Timestamp)}
+		})
 }
 
 // Renew implements rpc.TransactionServiceHandler.

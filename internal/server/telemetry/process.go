@@ -1,12 +1,13 @@
 package telemetry
 
 import (
+	"cmp"
 	"io/fs"
 	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/continuous"
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/version"
 	"github.com/galloway-freight/fencetx/internal/resource"
@@ -24,6 +25,8 @@ type ProcessStatus struct {
 	Phase           generation.Phase
 	SetAsideCount   int
 	GapCount        int
+	// Backup is nil unless the node runs the continuous backup.
+	Backup *continuous.Status
 }
 
 // processCollector is a prometheus.Collector that calls itself once for each scrape.
@@ -47,15 +50,15 @@ func (getStatus processCollector) Collect(metrics chan<- prometheus.Metric) {
 	s.addCounter("timer_fired_total", "Durable timers whose procedure has committed.", status.Timers.FiredCount)
 	s.addCounter("timer_failures_total", "Failed attempts of durable timers.", status.Timers.FailureCount)
 	s.addGauge("timer_lag_seconds", "How long the oldest timer of the node's shards has been due.", status.Timers.Lag.Seconds())
+	s.addGauge("backup_age_seconds", "Age of the last restorable point on the node that runs the continuous backup, and otherwise 0.",
+		cmp.Or(status.Backup, &continuous.Status{}).Age.Seconds())
 	for _, expiry := range status.Certificates {
 		s.addGauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate in use expires.",
 			float64(expiry.NotAfter.Unix()), "kind", expiry.Kind)
 	}
 	s.addGauge("disk_used_bytes", "Size of the files in the data directory.", float64(sumFileSizes(status.DataDirectory)))
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(status.DataDirectory, &fileSystem); err == nil {
-		s.addGauge("disk_available_bytes", "Free space of the data directory's file system.",
-			float64(fileSystem.Bavail)*float64(fileSystem.Bsize))
+	if _, availableBytes, err := resource.ReadDiskSpace(status.DataDirectory); err == nil {
+		s.addGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(availableBytes))
 	}
 }
 

@@ -64,13 +64,13 @@ func TestMetricsAreValidCumulativeAndDocumented(t *testing.T) {
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("promlint reports %v with error %v", problems, err)
 	}
-	documentation, err := os.ReadFile("../../../docs/monitoring.md")
+	documentation, err := os.ReadFile("../../../docs/reference/monitoring.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, match := range regexp.MustCompile(`# TYPE fencetx_(\S+)`).FindAllStringSubmatch(text, -1) {
 		if !strings.Contains(string(documentation), "`"+match[1]+"`") {
-			t.Errorf("docs/monitoring.md does not list the metric %s", match[1])
+			t.Errorf("docs/reference/monitoring.md does not list the metric %s", match[1])
 		}
 	}
 }

@@ -64,7 +64,8 @@ func (b *backlogShard) readPage(arguments []byte) []byte {
 	after, page := protocol.GetKey(r), wire.Writer{Data: []byte{0}}
 	for _, name := range slices.Sorted(maps.Keys(b.pending)) {
 		if name > after.Name {
-			protocol.PutRecord(&page, protocol.Record{Key: protocol.Key{Space: protocol.SpaceTimer, Name: name}, Value: protocol.Value{Kind: protocol.ValueBytes}})
+			protocol.PutRecord(&page, protocol.Record{Key: protocol.Key{Space: protocol.SpaceTimer, Name: name},
+				Value: protocol.Value{Kind: protocol.ValueBytes}})
 		}
 	}
 	return page.Data
@@ -136,7 +137,8 @@ func checkLateness(t *testing.T, timer measuredTimer, limit time.Duration) (viol
 }
 
 func TestBlockedRetriesDelayFailedTimer(t *testing.T) {
-	for _, codes := range [][]txerror.Code{{txerror.Unavailable}, {txerror.Conflict, txerror.Conflict}, {txerror.Internal, txerror.Conflict, txerror.Internal}} {
+	for _, codes := range [][]txerror.Code{{txerror.Unavailable}, {txerror.Conflict, txerror.Conflict},
+		{txerror.Internal, txerror.Conflict, txerror.Internal}} {
 		if err := checkLateness(t, measuredTimer{codes: codes}, 4*maxRetryDelay); err != nil {
 			t.Error(err)
 		}

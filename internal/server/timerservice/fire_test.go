@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -19,7 +19,7 @@ import (
 
 // fakeDispatcher has no other method of its interface.
 type fakeDispatcher struct {
-	hosting.Dispatcher
+	nodeapi.Dispatcher
 	respond func(protocol.Request) protocol.Response
 }
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/scan"
 	"github.com/galloway-freight/fencetx/internal/builtin/timers"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -32,7 +32,7 @@ const (
 
 // Config is the input of New.
 type Config struct {
-	Dispatcher hosting.Dispatcher
+	Dispatcher nodeapi.Dispatcher
 	// TakeBounds is engine.Engine.TakeTimerBounds.
 	TakeBounds func() map[ident.GroupID]protocol.DueTime
 	// GetQueueingDelay returns the mean queueing delay of the node's transactions.
@@ -233,8 +233,9 @@ func (s *Service) runPass(ctx context.Context, p pass) {
 }
 
 func (s *Service) startDueTimers(ctx context.Context, p pass) error {
-	keyRange := scan.Range{Shards: []ident.GroupID{p.shard}, Prefix: protocol.NewPrefix(protocol.SpaceTimer, protocol.TimerNamePrefix),
-		After: protocol.NewTimerKey(p.start, ""), PageBytes: pageBytes}
+	keyRange := scan.Range{Shards: []protocol.Owner{{Shard: p.shard, Epoch: protocol.AnyEpoch}},
+		Prefix: protocol.NewPrefix(protocol.SpaceTimer, protocol.TimerNamePrefix),
+		After:  protocol.NewTimerKey(p.start, ""), PageBytes: pageBytes}
 	snapshot, err := scan.Open(ctx, s.runProcedure, keyRange)
 	if err != nil {
 		return err

@@ -36,10 +36,14 @@ type Config struct {
 	Settings   protocol.Settings
 	Procedures map[string]activity.Procedure
 	Indexes    []protocol.IndexDefinition
+	// ReplicatedPrefixes is that of engine.Config.
+	ReplicatedPrefixes []string
 	// GetRoundTrip returns the round trip between two sites, given their indexes.
 	GetRoundTrip func(from, to int) time.Duration
 	// DiskLatency is the maximum duration of a log sync. A store batch takes up to 20 times as long.
 	DiskLatency time.Duration
+	// ProcessorCount is engine.Config.ProcessorCount.
+	ProcessorCount int
 	// DrawExecutorCount returns the number of executors of a new process. With nil, each has two.
 	DrawExecutorCount func(*rand.Rand) int
 	// TaskLatency is the maximum delay before a runnable task or node loop runs.

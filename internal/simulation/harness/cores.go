@@ -1,11 +1,17 @@
 package harness
 
-import "time"
+import (
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/network/relay"
+)
 
 // Cores are the processors of one machine. Work is never preempted.
 type Cores struct {
 	// freeTimes has, for each core, the simulated time at which its work so far ends.
 	freeTimes []time.Duration
+	// busyTime is the sum of all work so far.
+	busyTime time.Duration
 }
 
 // NewCores returns coreCount idle cores.
@@ -17,6 +23,7 @@ func (c *Cores) reserveTime(readyAt, cost time.Duration) time.Duration {
 	if c == nil {
 		return readyAt + cost
 	}
+	c.busyTime += cost
 	best := &c.freeTimes[0]
 	for index, freeAt := range c.freeTimes {
 		start, bestStart := max(freeAt, readyAt), max(*best, readyAt)
@@ -26,4 +33,17 @@ func (c *Cores) reserveTime(readyAt, cost time.Duration) time.Duration {
 	}
 	*best = max(*best, readyAt) + cost
 	return *best
+}
+
+// readMachineLoad returns an unknown load for a node without Cores.
+func (n *Node) readMachineLoad() relay.MachineLoad {
+	cores, now := n.processor.Cores, n.cluster.now
+	if cores == nil {
+		return relay.MachineLoad{}
+	}
+	load := relay.MachineLoad{CoreCount: len(cores.freeTimes), IdleTime: -cores.busyTime}
+	for _, freeAt := range cores.freeTimes {
+		load.IdleTime += max(freeAt, now)
+	}
+	return load
 }

@@ -122,10 +122,12 @@ func (n *Node) Start() {
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
-		Lifecycle: p.lifecycle, SetAside: n.disk, GetQueuedBytes: p.getUnwrittenBytes,
+		Lifecycle: p.lifecycle, SetAside: n.disk, GetQueuedBytes: p.getUnwrittenBytes, ReadMachineLoad: n.readMachineLoad,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
-		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, OnCommit: c.config.OnCommit, Logger: n.newLogger(),
+		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, ReplicatedPrefixes: c.config.ReplicatedPrefixes,
+		OnCommit: c.config.OnCommit, Logger: n.newLogger(),
 	}
+	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
 	n.knownNodeCount, config.KnowsAllPeers = len(n.topology.Nodes), n.knowsAllPeers
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())
@@ -230,6 +232,11 @@ func (n *Node) knowsAllPeers() bool {
 	return !slices.ContainsFunc(n.cluster.nodes, func(peer *Node) bool {
 		return int(peer.id) > n.knownNodeCount && peer.IsRunning() && !n.cluster.GetLink(peer.id, n.id).IsBlocked()
 	})
+}
+
+func (n *Node) isPortClosed(peer ident.NodeID) bool {
+	c := n.cluster
+	return int(peer) <= len(c.nodes) && c.GetNode(peer).IsStopped() && !c.GetLink(n.id, peer).IsBlocked()
 }
 
 func (n *Node) reportTopology(adopted *topology.Topology) {

@@ -19,9 +19,9 @@ const (
 type Processor struct {
 	// FrameCost is the loop's time for each frame that it reads or writes, and KibibyteCost for each 1,024 bytes of those.
 	FrameCost, KibibyteCost time.Duration
-	// MessageCost is an executor's time for each message that it handles. It adds CallCost for a call, and TaskCost
-	// for each procedure that it runs.
-	MessageCost, CallCost, TaskCost time.Duration
+	// MessageCost is an executor's time for each message that it handles. It adds CallCost for a call, TaskCost
+	// for each procedure that it runs, and WaitCost for each operation that waits for a lock.
+	MessageCost, CallCost, TaskCost, WaitCost time.Duration
 	// IsSingleCore makes the loop and the executors run in turn. Otherwise each has a core.
 	IsSingleCore bool
 	// Cores, unless nil, limits the threads that run at once, together with those of the other nodes that have it.
@@ -40,6 +40,23 @@ func (n *Node) StallProcessor(duration time.Duration) {
 	n.processorStalledUntil = max(n.processorStalledUntil, n.cluster.now+duration)
 }
 
+// LoopThread is the argument of StallThread for a node's loop.
+const LoopThread = -1
+
+// StallThread delays the loop or the executor with the index thread by duration, as when a host withholds one core. The node
+// must have a finite processor.
+func (n *Node) StallThread(thread int, duration time.Duration) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	freeAt := &p.loopFreeAt
+	if thread != LoopThread {
+		freeAt = &p.executorFreeAt[thread]
+	}
+	*freeAt = max(*freeAt, n.cluster.now) + duration
+}
+
 // GetBusyTimes returns the processor time so far of the node's loop and of each executor.
 func (n *Node) GetBusyTimes() (loop time.Duration, executors [ident.MaxExecutorCount]time.Duration) {
 	return n.loopBusyTime, n.executorBusyTimes
@@ -50,9 +67,9 @@ type threads struct {
 	// loopFreeAt and executorFreeAt are the simulated times at which the work so far ends.
 	loopFreeAt     time.Duration
 	executorFreeAt [ident.MaxExecutorCount]time.Duration
-	// messageCounts and callCounts have the last results of Executor.GetMessageCounts.
-	messageCounts, callCounts [ident.MaxExecutorCount]uint64
-	queuedTasks               [ident.MaxExecutorCount][]activity.Task
+	// These have the last results of Executor.GetMessageCounts and Executor.GetLockWaitCount.
+	messageCounts, callCounts, waitCounts [ident.MaxExecutorCount]uint64
+	queuedTasks                           [ident.MaxExecutorCount][]activity.Task
 }
 
 // hasFiniteProcessor stays true until the tasks that queued for an earlier processor have started.
@@ -80,13 +97,15 @@ func (p *process) chargeExecutor(index, maxTaskCount int, isOnLoop bool) {
 	messageCount, callCount := p.engine.GetExecutors()[index].GetMessageCounts()
 	cost := n.processor.MessageCost * time.Duration(messageCount-p.messageCounts[index])
 	cost += n.processor.CallCost * time.Duration(callCount-p.callCounts[index])
+	waitCount := p.engine.GetExecutors()[index].GetLockWaitCount()
+	cost += n.processor.WaitCost * time.Duration(waitCount-p.waitCounts[index])
 	taskCount := min(len(p.queuedTasks[index]), maxTaskCount)
 	cost += n.processor.TaskCost * time.Duration(taskCount)
 	for _, task := range p.queuedTasks[index][:taskCount] {
 		n.cluster.spawnTask(p, task.Run)
 	}
 	p.queuedTasks[index] = p.queuedTasks[index][taskCount:]
-	p.messageCounts[index], p.callCounts[index] = messageCount, callCount
+	p.messageCounts[index], p.callCounts[index], p.waitCounts[index] = messageCount, callCount, waitCount
 	if cost == 0 {
 		return
 	}

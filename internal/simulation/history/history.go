@@ -197,6 +197,7 @@ type Transaction struct {
 	// Acknowledged is when the client learned Outcome.
 	Acknowledged Sequence
 	// FreshFrom is when the client sent a snapshot request that must be fresh, if it received the root's result or error.
+	// For a result from a node's copies it precedes the request by the accepted staleness.
 	FreshFrom Sequence
 	// Timestamp is the commit or snapshot timestamp that the client received, or 0.
 	Timestamp int64

@@ -10,8 +10,8 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
-	"github.com/galloway-freight/fencetx/internal/host"
-	"github.com/galloway-freight/fencetx/internal/hosting"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
+	"github.com/galloway-freight/fencetx/internal/procedurebinding"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -26,7 +26,7 @@ const (
 	maxRepeatDelay = 50 * time.Millisecond
 )
 
-// operationContext is the context and the hosting.RetryClock of one call of a freight.Client, in a task.
+// operationContext is the context and the nodeapi.RetryClock of one call of a freight.Client, in a task.
 type operationContext struct {
 	context.Context
 	cancel  context.CancelFunc
@@ -37,21 +37,21 @@ type operationContext struct {
 
 // Value implements context.Context.
 func (o *operationContext) Value(key any) any {
-	if key == (hosting.RetryClockKey{}) {
+	if key == (nodeapi.RetryClockKey{}) {
 		return o
 	}
 	return o.Context.Value(key)
 }
 
-// GetTime implements hosting.RetryClock.
+// GetTime implements nodeapi.RetryClock.
 func (o *operationContext) GetTime() time.Time { return time.Unix(0, int64(o.cluster.GetTime())) }
 
-// DrawJitter implements hosting.RetryClock.
+// DrawJitter implements nodeapi.RetryClock.
 func (o *operationContext) DrawJitter(limit time.Duration) time.Duration {
 	return o.cluster.DrawDuration(limit - 1)
 }
 
-// Sleep implements hosting.RetryClock.
+// Sleep implements nodeapi.RetryClock.
 func (o *operationContext) Sleep(_ context.Context, delay time.Duration) bool {
 	o.cluster.Sleep(max(min(delay, o.deadline-o.cluster.GetTime()), 0))
 	return o.cluster.GetTime() < o.deadline
@@ -136,9 +136,9 @@ func (d *dispatcher) selectEndpoint() *endpoint {
 	return d.home
 }
 
-// Dispatch implements hosting.Dispatcher. ctx must derive from an operationContext.
+// Dispatch implements nodeapi.Dispatcher. ctx must derive from an operationContext.
 func (d *dispatcher) Dispatch(ctx context.Context, request protocol.Request) protocol.Response {
-	operation, selected := hosting.GetRetryClock(ctx).(*operationContext), d.selectEndpoint()
+	operation, selected := nodeapi.GetRetryClock(ctx).(*operationContext), d.selectEndpoint()
 	request.Timeout = max(operation.deadline-d.cluster.GetTime(), time.Millisecond)
 	call, sequence := selected.node.Submit(&request), d.cluster.NewSequence()
 	selected.calls[sequence] = call
@@ -189,9 +189,9 @@ func newClients(c *cluster) *clients {
 	return result
 }
 
-func (c *cluster) newFreightClient(pool hosting.Dispatcher) *freight.Client {
+func (c *cluster) newFreightClient(pool nodeapi.Dispatcher) *freight.Client {
 	// The client opens no hold, so it has no renewals to stop.
-	client, _ := host.NewClient(pool, c.getLayout, nil)
+	client, _ := procedurebinding.NewClient(pool, c.getLayout, nil)
 	return freight.NewClient(client)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/host"
+	"github.com/galloway-freight/fencetx/internal/procedurebinding"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -57,7 +57,7 @@ type cluster struct {
 	meter          *meter
 }
 
-// buildTopology deals the nodes of a site to its machines in turn, so that its first groups are on different ones.
+// buildTopology gives each machine consecutive nodes, as the init command does.
 func buildTopology(c *Config) (*topology.Topology, error) {
 	sites := make([]topology.SiteSpec, c.SiteCount)
 	for index := range sites {
@@ -67,7 +67,7 @@ func buildTopology(c *Config) (*topology.Topology, error) {
 		site.CoordinatorCount = cmp.Or(c.CoordinatorsPerSite, topology.GetDefaultCoordinatorCount(c.MachinesPerSite))
 		for nodeIndex := range c.MachinesPerSite * c.NodesPerMachine {
 			site.Nodes = append(site.Nodes, fmt.Sprintf("%s-node-%d", site.Name, nodeIndex+1))
-			site.Machines = append(site.Machines, fmt.Sprint(nodeIndex%c.MachinesPerSite))
+			site.Machines = append(site.Machines, fmt.Sprint(nodeIndex/c.NodesPerMachine))
 		}
 	}
 	return topology.Build(sites, func(from, to int) time.Duration {
@@ -85,14 +85,19 @@ func newCluster(c *Config) (*cluster, error) {
 	freight.Register(registry)
 	settings := c.Settings
 	settings.HedgesAppends = c.CoreCount > 1
+	if c.CoreCount > 0 && c.NodesPerMachine > c.CoreCount {
+		// A real node does the same.
+		settings.ProposalInterval *= 2
+	}
 	executorCount := config.GetDefaultExecutorCount(c.CoreCount, math.MaxInt64)
 	result := &cluster{layout: layout, machineIndexes: make([]int, len(layout.Nodes)+1)}
 	result.meter = newMeter(result.machineIndexes, c.SiteCount*c.MachinesPerSite)
 	result.Cluster = harness.New(harness.Config{
 		Seed: c.Seed, Topology: layout, Settings: settings, GetRoundTrip: layout.GetRoundTrip,
-		Procedures: host.BindProcedures(registry, result.getLayout), Indexes: host.CopyPolicy(registry).Indexes,
-		DiskLatency: c.DiskLatency, TaskLatency: c.WakeLatency, OnSend: result.meter.countWrite,
-		DrawExecutorCount: func(*rand.Rand) int { return executorCount },
+		Procedures: procedurebinding.BindProcedures(registry, result.getLayout), Indexes: procedurebinding.CopyPolicy(registry).Indexes,
+		ReplicatedPrefixes: procedurebinding.CopyPolicy(registry).ReplicatedPrefixes,
+		DiskLatency:        c.DiskLatency, TaskLatency: c.WakeLatency, OnSend: result.meter.countWrite,
+		ProcessorCount: c.CoreCount / c.NodesPerMachine, DrawExecutorCount: func(*rand.Rand) int { return executorCount },
 	})
 	for site := range layout.Sites {
 		for index := range c.MachinesPerSite {
@@ -110,7 +115,7 @@ func (c *cluster) addMachine(options *Config, site, index int) {
 		processor.IsSingleCore, processor.Cores = options.CoreCount == 1, harness.NewCores(options.CoreCount)
 	}
 	for number := range options.NodesPerMachine {
-		node := c.GetNode(c.layout.Sites[site].Nodes[index+number*options.MachinesPerSite])
+		node := c.GetNode(c.layout.Sites[site].Nodes[index*options.NodesPerMachine+number])
 		node.SetProcessor(processor)
 		c.machineIndexes[node.GetID()] = len(c.machines)
 		added.nodes = append(added.nodes, node)

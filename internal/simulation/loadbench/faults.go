@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/steal"
-	"github.com/galloway-freight/fencetx/internal/engine/siteplan"
+	"github.com/galloway-freight/fencetx/internal/network/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -17,9 +17,11 @@ const (
 	targetCoordinator = "coordinator"
 	targetRelay       = "relay"
 	targetMachine     = "machine"
+	// targetRelayNode spares the other nodes of the relay's machine.
+	targetRelayNode = "relay-node"
 )
 
-var targets = []string{targetSite, targetCoordinator, targetRelay, targetMachine}
+var targets = []string{targetSite, targetCoordinator, targetRelay, targetRelayNode, targetMachine}
 
 const (
 	slowCycleTime = 100 * time.Millisecond
@@ -103,13 +105,16 @@ func (r *run) listTargets(site int) (sets [][]*machine) {
 		return [][]*machine{r.machines[site*count : (site+1)*count]}
 	case targetCoordinator:
 		ids = r.listEntryNodes(site)
-	case targetRelay:
+	case targetRelay, targetRelayNode:
 		ids = siteplan.New(r.layout, r.config.Settings.MaxDirectMachines).GetRelays(site)
 	default:
 		ids = r.layout.Sites[site].Nodes
 	}
 	for _, id := range ids {
 		selected := r.machines[r.machineIndexes[id]]
+		if r.config.Target == targetRelayNode {
+			selected = &machine{name: r.layout.GetNode(id).Name, site: site, nodes: []*harness.Node{r.GetNode(id)}}
+		}
 		if !slices.ContainsFunc(sets, func(set []*machine) bool { return set[0] == selected }) {
 			sets = append(sets, []*machine{selected})
 		}
@@ -152,18 +157,27 @@ func (r *run) scheduleSteal() []float64 {
 	}
 	for index, schedule := range steal.NewSchedules(r.config.Seed, len(r.machines), r.config.StealFactor) {
 		ratios[index] = schedule.Ratio
-		r.schedulePause(r.machines[index], schedule, 0, end)
+		m := r.machines[index]
+		if !r.config.PausesThreads {
+			r.schedulePause(m.stallProcessors, schedule, 0, end)
+			continue
+		}
+		for _, node := range m.nodes {
+			for thread := harness.LoopThread; thread < len(node.GetEngine().GetExecutors()); thread++ {
+				r.schedulePause(func(duration time.Duration) { node.StallThread(thread, duration) }, schedule, 0, end)
+			}
+		}
 	}
 	return ratios
 }
 
-// schedulePause starts the schedule of m after delay, and continues it until the simulated time end.
-func (r *run) schedulePause(m *machine, schedule steal.Schedule, delay, end time.Duration) {
+// schedulePause calls stall for each pause of schedule, from after delay until the simulated time end.
+func (r *run) schedulePause(stall func(time.Duration), schedule steal.Schedule, delay, end time.Duration) {
 	runTime, pauseTime := schedule.DrawPause()
 	if r.GetTime()+delay+runTime < end {
 		r.Schedule(delay+runTime, func() {
-			m.stallProcessors(pauseTime)
-			r.schedulePause(m, schedule, pauseTime, end)
+			stall(pauseTime)
+			r.schedulePause(stall, schedule, pauseTime, end)
 		})
 	}
 }

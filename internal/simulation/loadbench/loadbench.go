@@ -1,5 +1,5 @@
 // Package loadbench measures real engines under the freight workload in simulated time, on machines with finite
-// processors (docs/benchmarks.md).
+// processors (docs/reference/benchmarks.md).
 //
 // Invariant: a Report is a function of its Config, whatever the speed and the load of the host.
 package loadbench
@@ -90,9 +90,20 @@ func (r *run) planWorkload() (err error) {
 		Seed: r.config.Seed, Sites: r.listSiteNames(), RecordsPerSite: r.config.RecordsPerSite,
 		IsMix: r.config.Workload != "plain", Shape: workload.Shapes[r.config.Workload],
 		RankSeed: rankSeed, OmitsExhaustedRecords: r.config.OmitsExhaustedRecords,
-		Phases: []workload.Phase{{Rate: r.config.Rate, Duration: r.config.getLoadEnd()}},
+		Phases: r.planPhases(),
 	})
 	return err
+}
+
+func (r *run) planPhases() []workload.Phase {
+	if !r.config.HasRush {
+		return []workload.Phase{{Rate: r.config.Rate, Duration: r.config.getLoadEnd()}}
+	}
+	const rushFactor = 3
+	return []workload.Phase{
+		{Rate: r.config.Rate, Duration: r.config.WarmUp},
+		{Rate: rushFactor * r.config.Rate, Duration: r.config.Duration, TargetedRatio: 1 - 1.0/rushFactor, TargetSite: r.findBusiestSite()},
+	}
 }
 
 func (r *run) measureColdStart() error {
@@ -130,6 +141,7 @@ func (r *run) runLoad() error {
 		r.report.FaultyMachines = append(r.report.FaultyMachines, faulty.name)
 	}
 	stealRatios := r.scheduleSteal()
+	r.scheduleHolds()
 	nextEvent, stopEvents := iter.Pull(r.source.GetEvents())
 	defer stopEvents()
 	r.scheduleArrival(nextEvent)
@@ -139,13 +151,18 @@ func (r *run) runLoad() error {
 	for index, m := range r.machines {
 		busyTimes[index] = m.getBusyTime()
 	}
-	initialTerms := r.sumTerms()
+	initialTerms, initialAborts, initialTotals := r.sumTerms(), r.countOutageAborts(), r.readLateTotals()
 	r.runPeriods(r.config.Duration)
 	r.report.LeaderChanges = r.sumTerms() - initialTerms
 	measured := r.meter.traffic
 	r.describeMachines(busyTimes, stealRatios)
+	r.describeLateBookings(initialTotals)
 	if err := r.waitUntil("the last answers", func() bool { return r.pendingCount == 0 }); err != nil {
 		return err
+	}
+	for node, count := range r.countOutageAborts() {
+		// The counters of a restarted node begin again.
+		r.report.OutageAborts += max(count-initialAborts[node], 0)
 	}
 	r.summarizeLoad(&measured)
 	return r.GetFailure()
@@ -179,7 +196,7 @@ func (r *run) scheduleArrival(nextEvent func() (workload.Event, bool)) {
 
 func (r *run) measureEvent(event workload.Event) {
 	sample := driver.NewSample(event)
-	sample.IsEntering = slices.Contains(r.faultySites, event.Home)
+	sample.IsEntering, sample.IsAffected = slices.Contains(r.faultySites, event.Home), event.IsTargeted
 	result, err := r.sendEvent(event, r.loadStart+event.At+r.config.Timeout)
 	driver.ClassifyAnswer(&sample, result, err)
 	sample.Finished = r.GetTime() - r.loadStart
@@ -195,7 +212,7 @@ func (r *run) sendEvent(event workload.Event, deadline time.Duration) (result fr
 	client := r.clients.selectClient(event.Home, event.Index)
 	switch event.Operation {
 	case workload.OperationQuote:
-		query := request.NewBuilder(r.source).BuildQuery(event.Index)
+		query := request.NewBuilder(r.source).BuildEventQuery(event)
 		return r.runOperation(deadline, func(ctx context.Context) (freight.Result, error) {
 			_, err := client.Quote(ctx, query)
 			return freight.Result{}, err
@@ -207,6 +224,7 @@ func (r *run) sendEvent(event workload.Event, deadline time.Duration) (result fr
 		r.ledger.RecordCancel(id, result, err)
 	default:
 		booking := request.NewBuilder(r.source).BuildBooking(event.Index)
+		booking.NoWait = r.config.NoWait
 		result, err = r.runOperation(deadline, func(ctx context.Context) (freight.Result, error) { return client.Book(ctx, booking) })
 		r.ledger.RecordBook(event.Index, booking, result, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
+	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -53,24 +54,33 @@ func TestReportDependsOnlyOnConfig(t *testing.T) {
 // The inventory's large batches travel in fragments, and the relays forward bundles.
 func TestMeterAgreesWithEngineCounters(t *testing.T) {
 	t.Parallel()
-	for _, arguments := range []string{"", "-machines 3 -max-direct-machines 0"} {
+	for _, arguments := range []string{"", "-machines 3 -max-direct-machines 0", relayedCluster} {
 		config := parseConfig(t, arguments+" -records-per-site 3000")
 		simulated, err := newCluster(config)
 		if err != nil {
 			t.Fatal(err)
 		}
 		r := &run{cluster: simulated, config: config, progress: io.Discard, clients: newClients(simulated)}
-		for _, step := range []func() error{r.planWorkload, r.measureColdStart, r.loadInventory} {
+		sumCounters := func() (sum protocol.Counters) {
+			for _, node := range r.GetNodes() {
+				sum.Add(new(node.GetEngine().GetStatus().Counters))
+			}
+			return sum
+		}
+		// The engines' counters lack a part of the cold start.
+		var initial protocol.Counters
+		resetCounts := func() error {
+			r.meter.resetCounts()
+			initial = sumCounters()
+			return nil
+		}
+		for _, step := range []func() error{r.planWorkload, r.measureColdStart, resetCounts, r.loadInventory} {
 			if err := step(); err != nil {
 				t.Fatal(err)
 			}
 		}
-		// The engines do not count the announcements of a cold start, so later traffic must outweigh those.
-		r.RunFor(10 * time.Second)
-		var counters protocol.Counters
-		for _, node := range r.GetNodes() {
-			counters.Add(new(node.GetEngine().GetStatus().Counters))
-		}
+		r.RunFor(time.Second)
+		counters := sumCounters()
 		cost := newCost(&r.meter.traffic, 1)
 		messageBytes := 0.0
 		for _, kind := range cost.Kinds {
@@ -82,10 +92,13 @@ func TestMeterAgreesWithEngineCounters(t *testing.T) {
 				t.Errorf("with %q the meter has %.0f %s, and the engines have %d", arguments, actual, name, expected)
 			}
 		}
-		checkCount("messages", cost.Messages, counters.Sent.Messages)
-		checkCount("frames", cost.Frames, counters.Frames)
-		checkCount("socket writes", cost.SocketWrites, counters.SocketFrames)
-		checkCount("bytes", messageBytes+cost.TrailerBytes, counters.Sent.Bytes)
+		checkCount("messages", cost.Messages, counters.Sent.Messages-initial.Sent.Messages)
+		if arguments == relayedCluster {
+			checkCount("elements", cost.Elements, counters.Elements-initial.Elements)
+		}
+		checkCount("frames", cost.Frames, counters.Frames-initial.Frames)
+		checkCount("socket writes", cost.SocketWrites, counters.SocketFrames-initial.SocketFrames)
+		checkCount("bytes", messageBytes+cost.TrailerBytes, counters.Sent.Bytes-initial.Sent.Bytes)
 		if err := r.Close(time.Minute); err != nil {
 			t.Fatal(err)
 		}
@@ -136,6 +149,15 @@ func TestNodesShareCoresOfMachine(t *testing.T) {
 	}
 }
 
+func TestHoldsEndOnlyWithTheirCoordinator(t *testing.T) {
+	t.Parallel()
+	for arguments, expected := range map[string]Holds{"": {Opened: 50}, "-fault kill -fault-duration 500ms": {Opened: 50, Lost: 10}} {
+		if report := runBenchmark(t, "-holds 50 -warm-up 1s -duration 5s "+arguments); report.Holds != expected {
+			t.Errorf("with %q the holds are %+v, expected %+v", arguments, report.Holds, expected)
+		}
+	}
+}
+
 func TestBadConfigIsRefused(t *testing.T) {
 	for _, arguments := range []string{
 		"-sites 2", "-machines 601", "-cores -1", "-uneven-machines 3", "-workload none", "-duration 700ms", "-timeout 0s",
@@ -146,5 +168,30 @@ func TestBadConfigIsRefused(t *testing.T) {
 		if _, err := Run(parseConfig(t, arguments), io.Discard); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%q gives the error %v, expected one that names %s", arguments, err, name)
 		}
+	}
+}
+
+func TestOutageDividesLeadersBetweenNeighbours(t *testing.T) {
+	t.Parallel()
+	const machineCount, siteCount = 4, 5
+	report := runBenchmark(t, "-machines 4 -fault kill -fault-start 0s -fault-duration 2s -fixed-placement")
+	var counts [siteCount]int
+	for index, load := range report.Machines {
+		counts[index/machineCount] += load.LedShardCount
+	}
+	if expected := [siteCount]int{0, 6, 4, 4, 6}; counts != expected {
+		t.Errorf("the sites lead %v shards, expected %v", counts, expected)
+	}
+}
+
+func TestPausedThreadsShowInLateBookings(t *testing.T) {
+	t.Parallel()
+	even, uneven := runBenchmark(t, ""), runBenchmark(t, "-uneven-machines 1 -pause-threads -fixed-placement")
+	if late := uneven.LateBookings; late.Count <= 2*even.LateBookings.Count || late.Means[stage.CallOverhead] < 50 {
+		t.Errorf("the late bookings are %+v with pauses and %+v without, expected more of them, with 50 ms of call overhead", late, even.LateBookings)
+	}
+	last := slices.MaxFunc(uneven.Machines, func(left, right MachineLoad) int { return left.LastCount - right.LastCount })
+	if last.StealRatio < 0.4 {
+		t.Errorf("most late bookings waited for %+v, expected the machine with the most steal time", last)
 	}
 }

@@ -7,8 +7,9 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
-	"github.com/galloway-freight/fencetx/internal/engine/relay"
+	"github.com/galloway-freight/fencetx/internal/network/hopbatch"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/relay"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -28,6 +29,8 @@ type traffic struct {
 	// trailerBytes is the part of the frames that is not messages.
 	trailerBytes int
 	kinds        [math.MaxUint8 + 1]protocol.Traffic
+	// elementCounts is indexed by kind. A hop batch is a message without bytes at each hop, and an element counts at its origin.
+	elementCounts [math.MaxUint8 + 1]int
 }
 
 // meter decodes the socket writes of all nodes. It follows the format of package link.
@@ -66,21 +69,21 @@ func (m *meter) countWrite(from, to ident.NodeID, data []byte) {
 	m.writeCounts[m.machineIndexes[from]][m.machineIndexes[to]]++
 	m.peers[from][to] = struct{}{}
 	if !generation.IsAnnouncement(data) {
-		relay.VisitOwnFrames(from, data, m.countFrame)
+		relay.VisitOwnFrames(from, data, func(frame []byte) { m.countFrame(from, frame) })
 	}
 }
 
 // countFrame counts a frame, which ends with the length of its messages.
-func (m *meter) countFrame(frame []byte) {
+func (m *meter) countFrame(from ident.NodeID, frame []byte) {
 	const lengthBytes = 4
 	length := int(binary.LittleEndian.Uint32(frame[len(frame)-lengthBytes:]))
 	m.frameCount++
 	m.trailerBytes += len(frame) - length
-	m.countBody(frame[:length])
+	m.countBody(from, frame[:length])
 }
 
 // countBody counts the messages of a frame. A message in several fragments counts at its first one, with all its bytes.
-func (m *meter) countBody(body []byte) {
+func (m *meter) countBody(from ident.NodeID, body []byte) {
 	reader := wire.Reader{Data: body}
 	if len(body) > 0 && body[0] == markerAck {
 		return
@@ -97,8 +100,21 @@ func (m *meter) countBody(body []byte) {
 	}
 	for reader.HasMore() {
 		remainingBytes := len(reader.Data)
-		_, kind, _ := link.GetMessage(&reader)
-		m.countMessage(kind, remainingBytes-len(reader.Data))
+		if _, kind, fields := link.GetMessage(&reader); kind == protocol.MessageHopBatch {
+			m.countBatch(from, fields)
+		} else {
+			m.countMessage(kind, remainingBytes-len(reader.Data))
+		}
+	}
+}
+
+func (m *meter) countBatch(from ident.NodeID, fields []byte) {
+	m.countMessage(protocol.MessageHopBatch, 0)
+	// The sender's own run is the first.
+	for r := hopbatch.NewReader(fields); r.ReadElement() && r.Run.Origin == from; {
+		_, kind, _ := link.GetMessage(&wire.Reader{Data: r.Element.Message})
+		m.elementCounts[kind]++
+		m.kinds[kind].Bytes += uint64(len(r.Element.Message))
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 const (
@@ -19,8 +21,8 @@ const (
 	// recoveryRatio is the share of timely bookings that counts as recovered.
 	recoveryRatio     = 0.9
 	maxListedMachines = 3
-	// minListedKindBytes, for each booking, keeps the rarest kinds out of the text.
-	minListedKindBytes = 0.5
+	// minListedAmount, in bytes or messages for each booking, keeps the rarest kinds out of the text.
+	minListedAmount = 0.5
 )
 
 // Report is the result of a run. All times are simulated. Only ColdStart and Timeline cover more than the measured period.
@@ -33,9 +35,15 @@ type Report struct {
 	Goodput    float64           `json:"goodput"`
 	Operations []measure.Summary `json:"operations"`
 	PerBooking Cost              `json:"per_booking"`
+	// UntargetedAnswerRatio is the share of the bookings outside the rush of -few-voyages that commit or are rejected.
+	UntargetedAnswerRatio float64 `json:"untargeted_answer_ratio,omitempty"`
 	// LeaderChanges counts elections and handovers.
 	LeaderChanges int           `json:"leader_changes"`
 	Machines      []MachineLoad `json:"machine_loads"`
+	LateBookings  LateBookings  `json:"late_bookings"`
+	// OutageAborts counts the attempts that ended unavailable or expired, until the last answer, on the nodes that then run.
+	OutageAborts int   `json:"outage_aborts"`
+	Holds        Holds `json:"holds,omitzero"`
 
 	FaultyMachines []string `json:"faulty_machines,omitempty"`
 	// Recovery and EnteringRecovery are the seconds from the start of the fault until recoveryRatio of all bookings, and of
@@ -62,6 +70,7 @@ type Links struct {
 // how each figure counts.
 type Cost struct {
 	Messages     float64    `json:"messages"`
+	Elements     float64    `json:"elements"`
 	Frames       float64    `json:"frames"`
 	SocketWrites float64    `json:"socket_writes"`
 	Bytes        float64    `json:"bytes"`
@@ -74,7 +83,17 @@ type Cost struct {
 type KindCost struct {
 	Kind     string  `json:"kind"`
 	Messages float64 `json:"messages"`
+	Elements float64 `json:"elements"`
 	Bytes    float64 `json:"bytes"`
+}
+
+func (c *Cost) findKind(kind protocol.MessageKind) KindCost {
+	for _, part := range c.Kinds {
+		if part.Kind == getKindName(int(kind)) {
+			return part
+		}
+	}
+	return KindCost{}
 }
 
 // MachineLoad describes one machine. Its peers are other machines, and its rates count their socket writes.
@@ -90,6 +109,8 @@ type MachineLoad struct {
 	LoadedPeerCount int     `json:"loaded_peers"`
 	WriteRate       float64 `json:"writes_per_s"`
 	ReadRate        float64 `json:"reads_per_s"`
+	// LastCount is the number of LateBookings that waited for the machine last.
+	LastCount int `json:"last_for_late_bookings"`
 }
 
 // Period is a row of the timeline. Time counts from the start of the warm-up, and measure.Counts describes the bookings.
@@ -166,10 +187,26 @@ func (r *run) sumTerms() (sum int) {
 	return sum
 }
 
+// countOutageAborts is indexed like GetNodes.
+func (r *run) countOutageAborts() []int {
+	counts := make([]int, len(r.GetNodes()))
+	for index, node := range r.GetNodes() {
+		if !node.IsStopped() {
+			aborts := node.GetEngine().GetStatus().Counters.AbortsByCode
+			counts[index] = int(aborts[txerror.Unavailable] + aborts[txerror.Expired])
+		}
+	}
+	return counts
+}
+
 func (r *run) summarizeLoad(measured *traffic) {
 	report, timelines := &r.report, r.recorder.GetTimelines()
 	report.Operations = r.recorder.GetSummaries()
 	report.Goodput = timelines.Bookings.GetGoodput(r.config.WarmUp, r.config.getLoadEnd())
+	if r.config.HasRush {
+		counts := timelines.Healthy.SumCounts(r.config.WarmUp, r.config.getLoadEnd())
+		report.UntargetedAnswerRatio = measure.Divide(float64(counts.Arrivals-counts.Failures), float64(counts.Arrivals))
+	}
 	bookingCount := float64(r.recorder.GetSummary(measure.Book, measure.ExhaustedBook).Count)
 	report.PerBooking = newCost(measured, bookingCount)
 	for _, load := range report.Machines {
@@ -203,10 +240,12 @@ func newCost(measured *traffic, bookingCount float64) Cost {
 		Bytes: divide(measured.byteCount), TrailerBytes: divide(measured.trailerBytes),
 	}
 	for kind, sent := range measured.kinds {
-		if sent.Messages > 0 {
+		if sent != (protocol.Traffic{}) {
 			part := KindCost{Kind: getKindName(kind), Messages: divide(int(sent.Messages)), Bytes: divide(int(sent.Bytes))}
+			part.Elements = divide(measured.elementCounts[kind])
 			cost.Kinds = append(cost.Kinds, part)
 			cost.Messages += part.Messages
+			cost.Elements += part.Elements
 		}
 	}
 	slices.SortStableFunc(cost.Kinds, func(left, right KindCost) int { return cmp.Compare(right.Messages, left.Messages) })
@@ -236,18 +275,30 @@ func formatRecovery(seconds *float64) string {
 	return fmt.Sprintf("after %.2f s", *seconds)
 }
 
+// findHighestLoad returns the maximum of each count and rate of peers, which may be of different machines.
+func (r *Report) findHighestLoad() (highest MachineLoad) {
+	for _, load := range r.Machines {
+		highest.PeerCount = max(highest.PeerCount, load.PeerCount)
+		highest.LoadedPeerCount = max(highest.LoadedPeerCount, load.LoadedPeerCount)
+		highest.WriteRate, highest.ReadRate = max(highest.WriteRate, load.WriteRate), max(highest.ReadRate, load.ReadRate)
+	}
+	return highest
+}
+
 func (r *Report) addSummaryLines(addLine func(string, ...any)) {
 	cost := r.PerBooking
 	addLine("after the load\t%d links, at most %d of one node", r.Links.Count, r.Links.MaxPerNode)
 	addLine("goodput\t%.0f bookings/s; verified: %t", r.Goodput, r.IsVerified)
-	addLine("leader changes\t%d", r.LeaderChanges)
-	addLine("per booking\t%.1f messages, %.1f frames, %.1f socket writes, %.0f bytes (%.0f of trailers), %.2f ms of CPU",
-		cost.Messages, cost.Frames, cost.SocketWrites, cost.Bytes, cost.TrailerBytes, cost.CPU)
-	var highest MachineLoad
-	for _, load := range r.Machines {
-		highest.PeerCount, highest.LoadedPeerCount = max(highest.PeerCount, load.PeerCount), max(highest.LoadedPeerCount, load.LoadedPeerCount)
-		highest.WriteRate, highest.ReadRate = max(highest.WriteRate, load.WriteRate), max(highest.ReadRate, load.ReadRate)
+	if r.UntargetedAnswerRatio > 0 {
+		addLine("outside the rush\t%.1f%% of the bookings commit or are rejected", 100*r.UntargetedAnswerRatio)
 	}
+	addLine("leader changes\t%d; %d attempts ended unavailable or expired", r.LeaderChanges, r.OutageAborts)
+	addLine("per booking\t%.1f messages, %.1f elements, %.1f frames, %.1f socket writes, %.0f bytes (%.0f of trailers), %.2f ms of CPU",
+		cost.Messages, cost.Elements, cost.Frames, cost.SocketWrites, cost.Bytes, cost.TrailerBytes, cost.CPU)
+	if r.Holds.Opened > 0 {
+		addLine("holds\t%d opened, %d lost", r.Holds.Opened, r.Holds.Lost)
+	}
+	highest := r.findHighestLoad()
 	addLine("any machine\tat most %d peers, %d loaded peers, %.0f socket writes/s and %.0f reads/s",
 		highest.PeerCount, highest.LoadedPeerCount, highest.WriteRate, highest.ReadRate)
 	if len(r.FaultyMachines) > 0 {
@@ -266,10 +317,10 @@ func (r *Report) addTables(addLine func(string, ...any)) {
 		addLine("%s\t%d\t%.0f\t%.0f\t%.0f\t%.2f%%\t%.2f%%\t%s", operation.Operation, operation.Count, operation.P50, operation.P99,
 			operation.Max, 100*operation.RetryRatio, 100*operation.RejectionRatio, failures)
 	}
-	addLine("\nper booking\tmessages\tbytes")
+	addLine("\nper booking\tmessages\telements\tbytes")
 	for _, kind := range r.PerBooking.Kinds {
-		if kind.Bytes >= minListedKindBytes {
-			addLine("%s\t%.2f\t%.0f", kind.Kind, kind.Messages, kind.Bytes)
+		if kind.Bytes >= minListedAmount || kind.Messages >= minListedAmount {
+			addLine("%s\t%.2f\t%.2f\t%.0f", kind.Kind, kind.Messages, kind.Elements, kind.Bytes)
 		}
 	}
 	addLine("\nbusiest machines\tbusy cores\tsteal\tpeers\tloaded peers\twrites/s\treads/s")
@@ -279,6 +330,7 @@ func (r *Report) addTables(addLine func(string, ...any)) {
 		addLine("%s\t%.2f\t%.0f%%\t%d\t%d\t%.0f\t%.0f",
 			load.Name, load.Cores, 100*load.StealRatio, load.PeerCount, load.LoadedPeerCount, load.WriteRate, load.ReadRate)
 	}
+	r.addLateTables(addLine)
 	addLine("\ntime s\tarrivals\tcommits\ttimely\tfailed\tslowest ms\tKB")
 	for _, row := range r.Timeline {
 		addLine("%.1f\t%d\t%d\t%d\t%d\t%d\t%d", row.Time, row.Arrivals, row.Commits, row.Timely, row.Failures, row.MaxLatency, row.Bytes/1000)

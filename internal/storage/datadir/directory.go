@@ -1,5 +1,5 @@
 // Package datadir opens the data directory of a node: its lock, identity, write-ahead log and store.
-// docs/formats.md specifies the layout.
+// docs/reference/formats.md specifies the layout.
 //
 // Invariant: a directory that has an identity file also has a complete log and store, because the
 // identity file gets its name last. So a missing part is reported, never replaced by an empty one.

@@ -1,4 +1,4 @@
-// Package wal implements storage.Log on files. docs/formats.md specifies the format, and
+// Package wal implements storage.Log on files. docs/reference/formats.md specifies the format, and
 // journal/write-ahead-log.md has the measurements behind it.
 //
 // The log is a sequence of segment files. One background goroutine writes all buffered records as

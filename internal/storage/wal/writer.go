@@ -20,6 +20,8 @@ const (
 	// spareLifetime exceeds the checkpoint interval, so a steady load reuses every spare, and the
 	// spares of a past peak are deleted.
 	spareLifetime = time.Minute
+	// A log writes asynchronously once it has filled 1/synchronousDivisor of a segment. The files of a short run stay small.
+	synchronousDivisor = 16
 )
 
 // liveSegment is a segment that Replay must read.
@@ -50,6 +52,8 @@ type writer struct {
 	salt         uint64
 	offset       int64
 	nextPosition storage.Position
+	// isAsynchronous reports that enableAsynchronousWrites applies to the open segment and to all later ones.
+	isAsynchronous bool
 }
 
 // writeFrame makes the records in buffer durable and resets buffer. The same frame retires the
@@ -94,6 +98,10 @@ func (w *writer) addSpare(sequence uint64) {
 // maintainSegments starts a new segment if the open one is full, and otherwise deletes at most one
 // expired spare, so that it delays the next frame only briefly. emptyBuffer is scratch space.
 func (w *writer) maintainSegments(emptyBuffer *frameBuffer) error {
+	if !w.isAsynchronous && w.offset >= w.segmentSize/synchronousDivisor && w.fs == vfs.Default {
+		w.isAsynchronous = true
+		w.enableAsynchronousWrites(w.file)
+	}
 	if w.offset >= w.segmentSize {
 		return w.rotateSegment(emptyBuffer)
 	}
@@ -144,9 +152,8 @@ func (w *writer) createSegment(header segmentHeader) (*fsutil.SyncedFile, error)
 	if err != nil {
 		return nil, fmt.Errorf("create segment %s: %w", path, err)
 	}
-	if w.offset >= w.segmentSize && w.fs == vfs.Default {
-		// Only a log that fills its segments syncs often enough to gain. Its last frames end after segmentSize.
-		file.EnableAsynchronousWrites(int64(roundUpToBlock(int(w.segmentSize + w.segmentSize/32))))
+	if w.isAsynchronous {
+		w.enableAsynchronousWrites(file)
 	}
 	block := fsutil.AllocateAligned(blockSize)
 	header.encodeFields(block)
@@ -161,6 +168,11 @@ func (w *writer) createSegment(header segmentHeader) (*fsutil.SyncedFile, error)
 		return nil, errors.Join(fmt.Errorf("create segment %s: %w", path, err), file.Close())
 	}
 	return file, nil
+}
+
+// enableAsynchronousWrites covers more than segmentSize, because the last frames of a segment end after it.
+func (w *writer) enableAsynchronousWrites(segment *fsutil.SyncedFile) {
+	segment.EnableAsynchronousWrites(int64(roundUpToBlock(int(w.segmentSize + w.segmentSize/32))))
 }
 
 func (w *writer) openFile(path string) (*fsutil.SyncedFile, error) {

@@ -1,4 +1,4 @@
-// Package virtualtest runs tests of real nodes in virtual time (docs/testing.md).
+// Package virtualtest runs tests of real nodes in virtual time (docs/internals/testing.md).
 package virtualtest
 
 import (

@@ -1,5 +1,5 @@
 // Package mutation reads the mutants that *.mutants files declare, and applies them to Go source.
-// docs/testing.md describes the file format.
+// docs/internals/testing.md describes the file format.
 package mutation
 
 import (

@@ -13,9 +13,9 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/engine/link"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
-	"github.com/galloway-freight/fencetx/internal/engine/route"
+	"github.com/galloway-freight/fencetx/internal/network/link"
+	"github.com/galloway-freight/fencetx/internal/network/route"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -89,20 +89,24 @@ func NewNode(t testing.TB, self ident.NodeID, incarnation link.Incarnation) *Nod
 }
 
 // NewClusterNode is NewNode for any topology.
-func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation link.Incarnation) *Node {
+func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation link.Incarnation, options ...func(*link.Config)) *Node {
 	n := &Node{}
 	n.Self, n.Topology, n.Settings = self, cluster, protocol.NewSettings()
 	n.Policy, n.Logger, n.Random = n.Settings.GetPolicy(), slog.New(slog.DiscardHandler), rand.NewChaCha8([32]byte{})
 	n.Clock = clock.New(&n.Source, false)
 	n.Revocations = revocation.NewSet(n.Clock, len(n.Topology.Groups), func(revocation.Revocation) {})
 	n.Links = link.NewOutbox(self, incarnation, n.Clock)
-	n.LinkSet = link.NewSet(link.Config{BulkBytes: protocol.NewSettings().BulkMessageBytes, Self: self, Incarnation: incarnation, Instance: instance.Legacy,
+	config := link.Config{BulkBytes: protocol.NewSettings().BulkMessageBytes, Self: self, Incarnation: incarnation, Instance: instance.Legacy,
 		NodeCount: len(n.Topology.Nodes), Clock: n.Clock, Revocations: n.Revocations,
 		Counters: &n.Counters, Listener: n, GetQueuedBytes: func(ident.NodeID) int { return n.QueuedBytes },
 		IsDirect: func(ident.NodeID) bool { return !n.IsRelayed },
 		Transmit: func(peer ident.NodeID, frame []byte) {
 			n.Frames = append(n.Frames, Frame{From: self, To: peer, Data: bytes.Clone(frame)})
-		}})
+		}}
+	for _, applyOption := range options {
+		applyOption(&config)
+	}
+	n.LinkSet = link.NewSet(config)
 	n.Routes = route.NewTable(n.Topology, n.Links, n.Clock)
 	n.Propose = func(_ ident.GroupID, data []byte) { n.Proposals = append(n.Proposals, data) }
 	n.Fail = func(err error) { n.Err = err }

@@ -11,8 +11,11 @@
  *   orphanLockHolderCount?: number, inDoubtCount?: number}} Sample
  * @typedef {{clusterId: string, orphanElimination: string, cleanupBoundSeconds: number, refreshIntervalSeconds: number,
  *   isHealthy?: boolean, sites: Site[], problems?: {subject: string, description: string}[], problemCount?: number,
+ *   applicationVersions?: {version: string, nodeCount: number, nodes: string[]}[],
+ *   shardLoads?: {group: string, shardLeader: string, callRate?: number, busyCores?: number, storedBytes?: string}[],
+ *   balancingOperations?: {description: string, reason: string, state: string, age: string}[],
  *   hotRecords?: HotRecord[], samples: Sample[]}} Overview
- * @typedef {{overview: Overview, node: string, hasControls?: boolean, hasFaultInjection?: boolean}} OverviewResponse
+ * @typedef {{overview: Overview, node: string, hasControls?: boolean, hasFaultInjection?: boolean, isReadOnly?: boolean}} OverviewResponse
  * @typedef {{transactionId: string, coordinator: string, shard: string, state: string, isInteractive?: boolean, age: string, releaseIn?: string}} Holder
  * @typedef {{holder: Holder, owner: string, key: RecordKey, mode: string, value?: string, delta?: string, isWaiting?: boolean,
  *   timeoutIn?: string}} Lock
@@ -27,7 +30,7 @@
  */
 
 /**
- * What the application says about itself; docs/monitoring.md describes the fields.
+ * What the application says about itself; docs/reference/monitoring.md describes the fields.
  * @typedef {{label: string, example?: string, prefix?: string, suffix?: string, isPrefix?: boolean, isGlobal?: boolean,
  *   pattern?: string, replacement?: string, parent?: {label: string, prefix: string}, present?: string, absent?: string}} RecordKind
  * @typedef {{name: string, label: string, kind?: "site" | "serial", value?: string}} Field

@@ -18,11 +18,14 @@ const staleTimeoutMs = 3000;
 let latestOverview;
 
 /** @param {OverviewResponse} response */
-async function initializePage({ overview, hasControls, hasFaultInjection = false }) {
+async function initializePage({ overview, hasControls, hasFaultInjection = false, isReadOnly = false }) {
   const { recordKinds = [], forms = [] } = await getApplication();
   const siteNames = overview.sites.map((site) => site.name);
   initializeRecords(siteNames, recordKinds);
   initializeTransactions();
+  if (isReadOnly) {
+    getElement("abort", HTMLButtonElement).remove();
+  }
   if (hasControls) {
     initializeControls(siteNames, forms, hasFaultInjection);
   }

@@ -1,8 +1,8 @@
 // Renders the panels that show one Overview.
 
 import { renderChart } from "./chart.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatCompactNumber, formatCount, formatNumber, formatSeconds } from "./format.js";
+import { createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
+import { formatCompactNumber, formatCount, formatDuration, formatNumber, formatSeconds } from "./format.js";
 
 /**
  * @import {Overview, Site} from "./api.js"
@@ -43,6 +43,8 @@ export function renderOverview(overview) {
   renderFigures(overview);
   renderProblems(overview);
   renderSites(overview.sites);
+  renderVersions(overview);
+  renderBalancing(overview);
   getElement("cleanup-bound", HTMLElement).textContent = `${overview.orphanElimination}, bound ${formatSeconds(overview.cleanupBoundSeconds)}`;
   for (const [id, chart] of Object.entries(charts)) {
     renderChart(getElement(id, HTMLElement), chart, overview);
@@ -84,6 +86,24 @@ function renderProblems({ problems = [], problemCount = 0 }) {
   getElement("problem-count", HTMLElement).textContent = formatNumber(problemCount);
   getElement("problem-panel", HTMLElement).hidden = items.length === 0;
   updateChildren(getElement("problems", HTMLElement), items);
+}
+
+/** @param {Overview} overview */
+function renderVersions({ applicationVersions = [] }) {
+  getElement("version-panel", HTMLElement).hidden = applicationVersions.length === 0;
+  updateChildren(getElement("versions", HTMLElement), applicationVersions.map(({ version, nodeCount, nodes }) =>
+    createElement("li", {}, createElement("strong", {}, version), ` on ${formatCount(nodeCount, "node")}: ${nodes.join(", ")}${nodeCount > nodes.length ? ", …" : ""}`)));
+}
+
+/** @param {Overview} overview */
+function renderBalancing({ shardLoads = [], balancingOperations = [] }) {
+  const shardRows = shardLoads.map(({ group, shardLeader, callRate = 0, busyCores = 0, storedBytes = "0" }) =>
+    [group, shardLeader, formatNumber(callRate), `${Math.round(100 * busyCores)}%`, `${formatNumber(Number(storedBytes) / 2 ** 20)} MiB`]);
+  updateChildren(getElement("shard-loads", HTMLElement),
+    [shardRows.length > 0 ? createTable(["Shard", "Leader", "Calls/s", "Core use", "Stored"], shardRows) : createNote("No shard has been measured yet.")]);
+  const operationRows = balancingOperations.map(({ description, reason, state, age }) => [description, reason, state, formatDuration(age)]);
+  updateChildren(getElement("balancing-operations", HTMLElement),
+    [operationRows.length > 0 ? createTable(["Operation", "Reason", "State", "Age"], operationRows) : createNote("No shard was split and no replica moved.")]);
 }
 
 /**

@@ -1,4 +1,5 @@
-// Command loadbench runs the load benchmark in simulated time and prints its report. It exits with status 1 if the run fails.
+// Command loadbench runs the load benchmark in simulated time and prints its report. It exits with status 1 if the run fails,
+// or if a check misses a threshold.
 package main
 
 import (
@@ -9,6 +10,8 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
+	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/simulation/loadbench"
 )
@@ -18,16 +21,17 @@ func main() {
 	config.AddFlags(flag.CommandLine)
 	isJSON := flag.Bool("json", false, "print the report as JSON")
 	profilePath := flag.String("profile", "", "`file` for a CPU profile of the whole run")
+	checkNames := flag.String("checks", "", fmt.Sprint("compare runs with their thresholds; a comma-separated list of ", loadbench.ListChecks()))
 	flag.Parse()
 	// Each collection scans the stack of every request in flight.
 	debug.SetGCPercent(200)
-	if err := runCommand(&config, *isJSON, *profilePath); err != nil {
+	if err := runCommand(&config, *isJSON, *profilePath, *checkNames); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runCommand(config *loadbench.Config, isJSON bool, profilePath string) (err error) {
+func runCommand(config *loadbench.Config, isJSON bool, profilePath, checkNames string) (err error) {
 	if flag.NArg() > 0 {
 		return fmt.Errorf("argument %q is not a flag", flag.Arg(0))
 	}
@@ -42,13 +46,31 @@ func runCommand(config *loadbench.Config, isJSON bool, profilePath string) (err 
 		}
 		defer pprof.StopCPUProfile()
 	}
+	if checkNames != "" {
+		return runChecks(config, isJSON, strings.Split(checkNames, ","))
+	}
 	report, err := loadbench.Run(config, os.Stderr)
 	if err != nil {
 		return err
 	}
-	if isJSON {
-		return json.NewEncoder(os.Stdout).Encode(report)
+	return printResult(isJSON, report, report.FormatText())
+}
+
+func runChecks(config *loadbench.Config, isJSON bool, names []string) error {
+	verdicts, err := loadbench.RunChecks(config, names, os.Stderr)
+	if err != nil {
+		return err
 	}
-	_, err = fmt.Print(report.FormatText())
+	if slices.ContainsFunc(verdicts, func(verdict loadbench.Verdict) bool { return verdict.IsMissed() }) {
+		err = errors.New("a threshold was missed")
+	}
+	return errors.Join(err, printResult(isJSON, verdicts, loadbench.FormatVerdicts(verdicts)))
+}
+
+func printResult(isJSON bool, result any, text string) error {
+	if isJSON {
+		return json.NewEncoder(os.Stdout).Encode(result)
+	}
+	_, err := fmt.Print(text)
 	return err
 }

@@ -18,7 +18,8 @@ import (
 )
 
 // seedTimeout is the real time after which a seed is considered to be in a deadlock or an endless loop.
-const seedTimeout = time.Minute
+// A large seed can take over a minute on a busy machine.
+const seedTimeout = 10 * time.Minute
 
 type options struct {
 	firstSeed, count         uint64

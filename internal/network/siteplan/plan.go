@@ -1,0 +1,118 @@
+// Package siteplan selects the relays of each site, and the paths between two sites (journal/source-selected-paths.md).
+//
+// The first plan depends only on the topology, and each site's planners revise its part. A plan is a hint: every node
+// forwards every envelope, so nodes whose plans differ still reach each other.
+package siteplan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// A site starts with RelaysPerSite relays if it has as many machines. Load can raise that to MaxRelaysPerSite.
+const RelaysPerSite, MaxRelaysPerSite = 3, 8
+
+// Path is the two relays between a source and a destination. Egress is at the source's site.
+type Path struct{ Egress, Ingress ident.NodeID }
+
+// Plan has the relays of all sites.
+type Plan struct {
+	// relays is indexed by site. An element is empty or has at least two nodes.
+	relays [][]ident.NodeID
+	// candidates is indexed by site, and has the result of selectCandidates.
+	candidates [][]ident.NodeID
+}
+
+// duties counts the replicas of a node or a machine. A leader is a group's preferred one.
+type duties struct{ coordinatorLeaders, leaders, replicas int }
+
+func compareDuties(left, right duties) int {
+	return cmp.Or(left.coordinatorLeaders-right.coordinatorLeaders, left.leaders-right.leaders, left.replicas-right.replicas)
+}
+
+// New returns the plan of layout. A cluster of at most maxDirectMachines machines has no relay, and neither has a site
+// with one machine.
+func New(layout *topology.Topology, maxDirectMachines int) Plan {
+	plan := Plan{relays: make([][]ident.NodeID, len(layout.Sites)), candidates: make([][]ident.NodeID, len(layout.Sites))}
+	machines, machineCount := make([][][]ident.NodeID, len(layout.Sites)), 0
+	for site := range layout.Sites {
+		machines[site] = layout.ListMachines(site)
+		machineCount += len(machines[site])
+	}
+	if machineCount <= maxDirectMachines {
+		return plan
+	}
+	nodeDuties := countDuties(layout)
+	for site := range layout.Sites {
+		if len(machines[site]) > 1 {
+			plan.candidates[site] = selectCandidates(machines[site], nodeDuties)
+			plan.relays[site] = slices.Clip(plan.candidates[site][:min(len(machines[site]), RelaysPerSite)])
+		}
+	}
+	return plan
+}
+
+// countDuties is indexed by node ID. It reads the initial voters, because all nodes with one version agree on them.
+func countDuties(layout *topology.Topology) []duties {
+	counts := make([]duties, len(layout.Nodes)+1)
+	for index := range layout.Groups {
+		group := &layout.Groups[index]
+		for _, voter := range group.Initial.Voters {
+			counts[voter].replicas++
+		}
+		leader := &counts[group.Initial.Voters[0]]
+		leader.leaders++
+		if group.Role == topology.RoleCoordinator {
+			leader.coordinatorLeaders++
+		}
+	}
+	return counts
+}
+
+// selectCandidates returns the node with the fewest duties on each machine. The machines with the fewest duties come first.
+func selectCandidates(machines [][]ident.NodeID, nodeDuties []duties) (candidates []ident.NodeID) {
+	sumDuties := func(machine []ident.NodeID) (sum duties) {
+		for _, id := range machine {
+			sum.coordinatorLeaders += nodeDuties[id].coordinatorLeaders
+			sum.leaders += nodeDuties[id].leaders
+			sum.replicas += nodeDuties[id].replicas
+		}
+		return sum
+	}
+	slices.SortStableFunc(machines, func(left, right []ident.NodeID) int {
+		return compareDuties(sumDuties(left), sumDuties(right))
+	})
+	for _, machine := range machines {
+		candidates = append(candidates, slices.MinFunc(machine, func(left, right ident.NodeID) int {
+			return compareDuties(nodeDuties[left], nodeDuties[right])
+		}))
+	}
+	return candidates
+}
+
+// ListCandidates returns the nodes that could become relays of site: one on each machine that has none.
+func (p Plan) ListCandidates(layout *topology.Topology, site int) []ident.NodeID {
+	return slices.DeleteFunc(slices.Clone(p.candidates[site]), func(id ident.NodeID) bool {
+		return slices.ContainsFunc(p.relays[site], func(relay ident.NodeID) bool { return layout.SharesMachine(relay, id) })
+	})
+}
+
+// GetRelays returns the relays of site. The slice is shared.
+func (p Plan) GetRelays(site int) []ident.NodeID { return p.relays[site] }
+
+// ListPaths returns the paths from one site to another, in order of preference, or none if their nodes connect directly.
+// The opposite direction has the same relays, and the first paths to all sites spread over a site's relays.
+func (p Plan) ListPaths(from, to int) (paths []Path) {
+	egresses, ingresses := p.relays[from], p.relays[to]
+	if from == to || len(egresses) == 0 || len(ingresses) == 0 {
+		return nil
+	}
+	for index := range max(len(egresses), len(ingresses)) {
+		offset := from + to + index
+		paths = append(paths, Path{Egress: egresses[offset%len(egresses)], Ingress: ingresses[offset%len(ingresses)]})
+	}
+	return paths
+}

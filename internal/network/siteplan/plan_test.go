@@ -1,0 +1,91 @@
+package siteplan
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+)
+
+// buildTopology gives each machine a shard and three nodes.
+func buildTopology(t *testing.T, machineCounts ...int) *topology.Topology {
+	var sites []topology.SiteSpec
+	for index, machineCount := range machineCounts {
+		site := topology.SiteSpec{Name: fmt.Sprint(index), ShardCount: machineCount,
+			CoordinatorCount: topology.GetDefaultCoordinatorCount(machineCount)}
+		for number := range 3 * machineCount {
+			site.Nodes = append(site.Nodes, fmt.Sprint(index, "-", number))
+			site.Machines = append(site.Machines, fmt.Sprint(number/3))
+		}
+		sites = append(sites, site)
+	}
+	layout, err := topology.Build(sites, func(int, int) time.Duration { return 0 })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return layout
+}
+
+func TestRelaysAreFollowersOnMachinesWithoutCoordinators(t *testing.T) {
+	plan := New(buildTopology(t, 8, 8, 8), 0)
+	if actual, expected := plan.GetRelays(0), []ident.NodeID{11, 14, 17}; !slices.Equal(actual, expected) {
+		t.Errorf("relays = %v, expected %v", actual, expected)
+	}
+}
+
+func TestOnlySitesWithSeveralMachinesInLargeClustersHaveRelays(t *testing.T) {
+	const machineCount = 8
+	layout := buildTopology(t, 1, 2, 5)
+	for maxDirectMachines, expected := range map[int][]int{machineCount: {0, 0, 0}, machineCount - 1: {0, 2, 3}} {
+		for site, expectedCount := range expected {
+			if relays := New(layout, maxDirectMachines).GetRelays(site); len(relays) != expectedCount {
+				t.Errorf("maxDirectMachines=%d: site %d has relays %v, expected %d", maxDirectMachines, site, relays, expectedCount)
+			}
+		}
+	}
+}
+
+func TestPathsAreSymmetricAndSpreadOverTheRelays(t *testing.T) {
+	plan := New(buildTopology(t, 4, 2, 3, 5), 0)
+	firstRelays := map[ident.NodeID]bool{}
+	for site := 1; site <= 3; site++ {
+		paths, reverse := plan.ListPaths(0, site), plan.ListPaths(site, 0)
+		isReverse := func(left, right Path) bool { return left == Path{Egress: right.Ingress, Ingress: right.Egress} }
+		if len(paths) != RelaysPerSite || !slices.EqualFunc(paths, reverse, isReverse) {
+			t.Fatalf("the paths to site %d are %v, and back %v", site, paths, reverse)
+		}
+		firstRelays[paths[0].Egress] = true
+	}
+	if len(firstRelays) != RelaysPerSite {
+		t.Errorf("the first paths use the relays %v, expected %d", firstRelays, RelaysPerSite)
+	}
+}
+
+func TestRevisionsConvergeInAnyOrder(t *testing.T) {
+	var first, second Revisions
+	first.Revise(0, 1, []ident.NodeID{11, 14, 20})
+	second.Revise(0, 4, []ident.NodeID{11, 14, 23})
+	first.Revise(1, 25, []ident.NodeID{35, 38, 44})
+	encoded := slices.Clone(first.GetEncoded())
+	first.Merge(second.GetEncoded())
+	second.Merge(encoded)
+	layout := buildTopology(t, 8, 8, 8)
+	actual := New(layout, 0).ApplyRevisions(layout, &first).GetRelays(0)
+	if first.GetDigest() != second.GetDigest() || !slices.Equal(actual, []ident.NodeID{11, 14, 23}) {
+		t.Errorf("digests %x and %x, relays %v; expected equal digests and the higher planner's relays", first.GetDigest(), second.GetDigest(), actual)
+	}
+}
+
+func TestRevisionNamesOnlyMembersOfItsSite(t *testing.T) {
+	var revisions Revisions
+	revisions.Revise(0, 1, []ident.NodeID{20, 20, 30, 999, 0})
+	revisions.Revise(7, 1, []ident.NodeID{1})
+	layout := buildTopology(t, 8, 8, 8)
+	actual, expected := New(layout, 0).ApplyRevisions(layout, &revisions).GetRelays(0), []ident.NodeID{20, 11, 14}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("relays = %v, expected %v", actual, expected)
+	}
+}
