@@ -73,7 +73,8 @@ func setCopiesAside(node *config.Node, directory *datadir.Directory) error {
 	return err
 }
 
-// checkExport requires the same items in the directory's replicas and in the set-aside ones.
+// checkExport requires the same items in the directory's replicas and in the set-aside ones. Their order is not compared, because
+// a checkpoint of the original changes it.
 func checkExport(t *testing.T, path string) {
 	t.Helper()
 	itemsByIsSetAside := map[bool][]string{}
@@ -87,6 +88,9 @@ func checkExport(t *testing.T, path string) {
 		isSetAside := item.SetAsideNumber != 0
 		item.SetAsideNumber = 0
 		itemsByIsSetAside[isSetAside] = append(itemsByIsSetAside[isSetAside], item.String())
+	}
+	for _, items := range itemsByIsSetAside {
+		slices.Sort(items)
 	}
 	if len(missing) > 0 || !slices.Equal(itemsByIsSetAside[false], itemsByIsSetAside[true]) {
 		t.Errorf("the export lacks %v, or its set-aside replicas differ from their originals:\n%s", missing, processtest.ReadFile(t, path))
