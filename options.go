@@ -75,6 +75,10 @@ type RunOption func(runSettings) runSettings
 
 type runSettings struct {
 	isSnapshot, isIdempotent, hasIdempotencyKey, isManualRenewal, isRepeatedByCaller bool
+	// isAttemptOrderOmitted is for a restore, whose shards accept no other write, and whose marker orders its requests.
+	isAttemptOrderOmitted bool
+	// getRepeatArguments, unless nil, converts the arguments of an attempt to those of the next.
+	getRepeatArguments func(arguments []byte) []byte
 
 	minTimestamp          Timestamp
 	maxStaleness, timeout time.Duration
@@ -122,7 +126,8 @@ func WithIdempotencyKey(key string) RunOption {
 }
 
 // WithIdempotent declares that committing the transaction twice is harmless, which allows a retry
-// after CodeOutcomeUnknown.
+// after CodeOutcomeUnknown. Once the call has succeeded, no earlier attempt can commit. For that, Procedure.Run also
+// reads one global record, in parallel with the procedure, and a retry after an unknown outcome stores it.
 func WithIdempotent() RunOption {
 	return func(s runSettings) runSettings { s.isIdempotent = true; return s }
 }
@@ -130,6 +135,7 @@ func WithIdempotent() RunOption {
 // WithCallerRepeat declares that the caller of Procedure.Run repeats the request after CodeOutcomeUnknown. Run then
 // returns that error once its node has been silent for about 300 ms and another answers, instead of waiting for
 // ClientConfig.FailureTimeout. A snapshot, and a transaction with WithIdempotent, leave a silent node as early.
+// The abandoned request can commit at any later time, so the procedure must insert a request ID.
 func WithCallerRepeat() RunOption {
 	return func(s runSettings) runSettings { s.isRepeatedByCaller = true; return s }
 }
@@ -179,6 +185,11 @@ func applyOptions[Settings any, Option ~func(Settings) Settings](options []Optio
 // isRepeatable reports whether another attempt follows if the response to the attempt with the given number is lost.
 func (s *runSettings) isRepeatable(attemptNumber int) bool {
 	return s.isRepeatedByCaller || (s.isSnapshot || s.isIdempotent) && attemptNumber != s.maxAttempts
+}
+
+// needsAttemptOrder reports whether only protocol.RunAttempt keeps an abandoned attempt from committing after its repeat.
+func (s *runSettings) needsAttemptOrder() bool {
+	return s.isIdempotent && !s.isSnapshot && !s.hasIdempotencyKey && !s.isAttemptOrderOmitted
 }
 
 // checkRanges validates the values that apply to every kind of transaction.

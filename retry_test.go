@@ -163,6 +163,45 @@ func TestCommitKeepsUnknownOutcome(t *testing.T) {
 	})
 }
 
+// undecidedDispatcher answers as a coordinator that no commit or abort of the first transaction reaches.
+type undecidedDispatcher struct {
+	beginCount, openAnswerCount int
+	isDecided                   bool
+	beganBeforeDecision         bool
+}
+
+func (d *undecidedDispatcher) Dispatch(_ context.Context, request protocol.Request) protocol.Response {
+	switch {
+	case request.Kind == protocol.RequestBegin:
+		d.beginCount++
+		d.beganBeforeDecision = d.beganBeforeDecision || d.beginCount > 1 && !d.isDecided
+		return protocol.Response{Deadline: time.Hour}
+	case request.Kind == protocol.RequestGetOutcome && d.openAnswerCount < 3:
+		d.openAnswerCount++
+		return protocol.Response{Outcome: protocol.OutcomeOpen}
+	case request.Kind == protocol.RequestGetOutcome:
+		d.isDecided = true
+		return protocol.Response{Outcome: protocol.OutcomeAborted}
+	case d.beginCount == 1:
+		return protocol.Response{Err: &Error{Code: CodeOutcomeUnknown}}
+	default:
+		return protocol.Response{Outcome: protocol.OutcomeCommitted}
+	}
+}
+
+func TestRepeatOfTransactionWaitsForDecision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := newScriptedClient(0)
+		d := &undecidedDispatcher{}
+		client.dispatcher = d
+		defer client.renewer.stopRenewals()
+		err := client.RunTransaction(t.Context(), func(context.Context, *Tx) error { return nil }, WithIdempotent())
+		if err != nil || d.beginCount != 2 || d.beganBeforeDecision {
+			t.Errorf("error is %v after %+v, expected a second attempt that begins after the decision of the first", err, *d)
+		}
+	})
+}
+
 func TestLostChildCommitPreventsParentCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, d := newScriptedClient(CodeOutcomeUnknown)

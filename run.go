@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"math"
 	"strings"
@@ -107,6 +108,10 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 			request.Timeout = min(max(time.Until(deadline), 0), math.MaxInt64-timeoutMargin) + timeoutMargin
 		}
 		request.IsRepeatable = settings.isRepeatable(retries.failureCount + 1)
+		if settings.needsAttemptOrder() && request.Attempt.UnknownCount == 0 {
+			// Until an attempt may have committed, a new ID avoids an unavailable shard. Read never fails.
+			_, _ = rand.Read(request.Attempt.RunID[:])
+		}
 		response := c.dispatcher.Dispatch(ctx, request)
 		hasTimestamp := response.Err == nil || response.Outcome == protocol.OutcomeRecorded
 		settings.recordAttempt(retries.failureCount+1, Timestamp(response.Timestamp), hasTimestamp)
@@ -122,6 +127,12 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 		}
 		if request.Age == 0 {
 			request.Age = response.Age
+		}
+		if request.Attempt.IsSet() && response.Err.GetRetryClass() == RetryAfterOutcomeQuery {
+			request.Attempt.UnknownCount++
+		}
+		if settings.getRepeatArguments != nil {
+			request.Arguments = settings.getRepeatArguments(request.Arguments)
 		}
 		var err error
 		if strings.HasPrefix(request.Procedure, protocol.OperatorPrefix) {
@@ -165,6 +176,27 @@ func (c *Client) RunTransaction(ctx context.Context, body func(ctx context.Conte
 		}
 		if err = retries.awaitGuardedRetry(ctx, err); err != nil {
 			return err
+		}
+		if session != nil && session.getState().phase == sessionCommitUnknown {
+			if err := session.waitForDecision(ctx); err != nil {
+				return retries.getFinalError(ctx, err)
+			}
+		}
+	}
+}
+
+// waitForDecision returns nil once a late copy of the commit request of s can no longer take effect.
+func (s *Session) waitForDecision(ctx context.Context) error {
+	for {
+		response, err := s.client.sendQuery(ctx, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: s.handle})
+		if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+			return err
+		}
+		if response.Outcome != protocol.OutcomeOpen || s.Abort(ctx) == nil {
+			return nil
+		}
+		if !nodeapi.GetRetryClock(ctx).Sleep(ctx, maxBackoff) {
+			return txerror.ConvertContext(ctx)
 		}
 	}
 }

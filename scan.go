@@ -105,7 +105,11 @@ func (s *Snapshot) Close() { s.snapshot.Close() }
 func (c *Client) runOperatorProcedure(ctx context.Context, kind protocol.RequestKind, procedure string, arguments []byte) ([]byte, clock.Timestamp, error) {
 	ctx, cancel := c.operatorTransfers.WithStallTimeout(ctx, operatorTimeout)
 	defer cancel()
-	settings := runSettings{isSnapshot: kind == protocol.RequestRunSnapshot, isIdempotent: true, timeout: operatorTimeout, info: &RunInfo{}}
+	settings := runSettings{isSnapshot: kind == protocol.RequestRunSnapshot, isIdempotent: true, isAttemptOrderOmitted: true,
+		timeout: operatorTimeout, info: &RunInfo{}}
+	if procedure == scan.ProcedureName {
+		settings.getRepeatArguments = scan.GetRepeatArguments
+	}
 	request, err := c.newRunRequest(procedure, arguments, &settings)
 	if err != nil {
 		return nil, 0, err

@@ -115,7 +115,11 @@ func (c *Client) GetBooking(ctx context.Context, bookingID string) (Result, erro
 		return Result{}, err
 	}
 	var result Result
-	output, err := runProcedure(ctx, c, readProcedure, stringList{bookingID}, &result, fencetx.WithIdempotent())
+	var output stringList
+	err = repeatWhileUnknown(ctx, func() (err error) {
+		output, err = runProcedure(ctx, c, readProcedure, stringList{bookingID}, &result)
+		return err
+	})
 	if err != nil {
 		return Result{}, err
 	}

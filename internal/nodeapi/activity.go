@@ -19,7 +19,7 @@ type Activity interface {
 	ReadPage(query *protocol.Query) (protocol.Page, error)
 	ListSuccessors(epoch uint64) ([]protocol.Owner, error)
 	NewViewID() protocol.ViewID
-	PinView(token uint64, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration) error
+	PinView(id protocol.ViewID, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration) error
 	RenewView(id protocol.ViewID) (View, error)
 	CloseView(token uint64) error
 }

@@ -87,6 +87,8 @@ type Request struct {
 	Timeout time.Duration
 	// Age is Response.Age of an earlier attempt, or 0. The older transaction wins a conflict.
 	Age clock.Timestamp
+	// Attempt applies only to RequestRun.
+	Attempt RunAttempt
 	// MinTimestamp is a lower bound of a snapshot's timestamp. The node waits for its clock to pass it.
 	MinTimestamp clock.Timestamp
 	// MaxStaleness allows a snapshot that is up to this much older than the node's clock.

@@ -15,6 +15,9 @@ const (
 	requestFailsParent
 )
 
+// encodedOrderedRun replaces the kind RequestRun in a request that has an Attempt.
+const encodedOrderedRun = 0x80 | RequestRun
+
 func (r *Request) encodeFlags() (flags byte) {
 	if r.IsLongRunning {
 		flags |= requestLongRunning
@@ -27,7 +30,13 @@ func (r *Request) encodeFlags() (flags byte) {
 
 // AppendRequest encodes request, without its Principal, which a client must not choose.
 func AppendRequest(w *wire.Writer, request *Request) {
-	w.PutByte(byte(request.Kind))
+	if request.Kind == RequestRun && request.Attempt.IsSet() {
+		w.PutByte(byte(encodedOrderedRun))
+		w.PutBytes(request.Attempt.RunID[:])
+		w.PutUint32(request.Attempt.UnknownCount)
+	} else {
+		w.PutByte(byte(request.Kind))
+	}
 	w.PutString(request.Procedure)
 	w.PutBytes(request.Arguments)
 	w.PutInt(int64(request.Timeout))
@@ -54,8 +63,16 @@ func AppendRequest(w *wire.Writer, request *Request) {
 
 // ReadRequest decodes the result of AppendRequest.
 func ReadRequest(r *wire.Reader) *Request {
-	request := &Request{Kind: RequestKind(r.GetByte()), Procedure: r.GetString(), Arguments: r.GetBytes(),
-		Timeout: time.Duration(r.GetInt()), Age: clock.Timestamp(r.GetInt())}
+	request := &Request{Kind: RequestKind(r.GetByte())}
+	if request.Kind == encodedOrderedRun {
+		var err error
+		request.Kind = RequestRun
+		if request.Attempt, err = NewRunAttempt(r.GetBytes(), r.GetUint32()); err != nil {
+			r.Fail()
+		}
+	}
+	request.Procedure, request.Arguments = r.GetString(), r.GetBytes()
+	request.Timeout, request.Age = time.Duration(r.GetInt()), clock.Timestamp(r.GetInt())
 	switch request.Kind {
 	case RequestRun, RequestBegin:
 		request.TraceParent = readTraceParent(r)

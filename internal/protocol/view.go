@@ -12,4 +12,6 @@ var ErrViewLost = &txerror.Error{Code: txerror.NotFound, Reason: "snapshot_lost"
 type ViewID struct {
 	Token     uint64
 	Timestamp clock.Timestamp
+	// AttemptIndex counts the client's earlier attempts to pin the view. Only a pin compares it.
+	AttemptIndex uint32
 }

@@ -568,7 +568,9 @@ type RunRequest struct {
 	// Makes the transaction take effect at most once. A repeat returns the recorded result.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// If set, the procedure reads one snapshot, takes no locks and cannot write.
-	Snapshot      *Snapshot `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// For a client that repeats a run without an idempotency_key after an unknown outcome.
+	Attempt       *RunAttempt `protobuf:"bytes,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +647,68 @@ func (x *RunRequest) GetSnapshot() *Snapshot {
 	return nil
 }
 
+func (x *RunRequest) GetAttempt() *RunAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// RunAttempt orders the attempts of one run: once an attempt has committed, no earlier one can.
+type RunAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes, the same in each attempt.
+	RunId []byte `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The number of earlier attempts with an unknown outcome.
+	UnknownCount  uint32 `protobuf:"varint,2,opt,name=unknown_count,json=unknownCount,proto3" json:"unknown_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunAttempt) Reset() {
+	*x = RunAttempt{}
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunAttempt) ProtoMessage() {}
+
+func (x *RunAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunAttempt.ProtoReflect.Descriptor instead.
+func (*RunAttempt) Descriptor() ([]byte, []int) {
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RunAttempt) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *RunAttempt) GetUnknownCount() uint32 {
+	if x != nil {
+		return x.UnknownCount
+	}
+	return 0
+}
+
 // Snapshot bounds the timestamp of a read-only transaction.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +721,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +733,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[8]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +746,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetMinTimestamp() int64 {
@@ -710,7 +774,7 @@ type RunResponse struct {
 
 func (x *RunResponse) Reset() {
 	*x = RunResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +786,7 @@ func (x *RunResponse) String() string {
 func (*RunResponse) ProtoMessage() {}
 
 func (x *RunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[9]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +799,7 @@ func (x *RunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResponse.ProtoReflect.Descriptor instead.
 func (*RunResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunResponse) GetResult() []byte {
@@ -764,7 +828,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +840,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[10]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +853,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginRequest) GetTimeoutMs() uint32 {
@@ -819,7 +883,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +895,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[11]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +908,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginResponse) GetHandle() string {
@@ -883,7 +947,7 @@ type BeginChildRequest struct {
 
 func (x *BeginChildRequest) Reset() {
 	*x = BeginChildRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +959,7 @@ func (x *BeginChildRequest) String() string {
 func (*BeginChildRequest) ProtoMessage() {}
 
 func (x *BeginChildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[12]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +972,7 @@ func (x *BeginChildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChildRequest.ProtoReflect.Descriptor instead.
 func (*BeginChildRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BeginChildRequest) GetHandle() string {
@@ -948,7 +1012,7 @@ type BeginChildResponse struct {
 
 func (x *BeginChildResponse) Reset() {
 	*x = BeginChildResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1024,7 @@ func (x *BeginChildResponse) String() string {
 func (*BeginChildResponse) ProtoMessage() {}
 
 func (x *BeginChildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[13]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1037,7 @@ func (x *BeginChildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChildResponse.ProtoReflect.Descriptor instead.
 func (*BeginChildResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginChildResponse) GetHandle() string {
@@ -999,7 +1063,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1075,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[14]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1088,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetHandle() string {
@@ -1072,7 +1136,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1148,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[15]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1161,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetResponse) GetValue() *Value {
@@ -1118,7 +1182,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1194,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[16]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1207,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Record) GetKey() *Key {
@@ -1185,7 +1249,7 @@ type ReadRangeRequest struct {
 
 func (x *ReadRangeRequest) Reset() {
 	*x = ReadRangeRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1261,7 @@ func (x *ReadRangeRequest) String() string {
 func (*ReadRangeRequest) ProtoMessage() {}
 
 func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[17]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1274,7 @@ func (x *ReadRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangeRequest.ProtoReflect.Descriptor instead.
 func (*ReadRangeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRangeRequest) GetHandle() string {
@@ -1304,7 +1368,7 @@ type ReadRangeResponse struct {
 
 func (x *ReadRangeResponse) Reset() {
 	*x = ReadRangeResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1380,7 @@ func (x *ReadRangeResponse) String() string {
 func (*ReadRangeResponse) ProtoMessage() {}
 
 func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[18]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1393,7 @@ func (x *ReadRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangeResponse.ProtoReflect.Descriptor instead.
 func (*ReadRangeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRangeResponse) GetRecords() []*Record {
@@ -1370,7 +1434,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1446,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[19]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1459,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadIndexRequest) GetIndex() string {
@@ -1453,7 +1517,7 @@ type ReadIndexResponse struct {
 
 func (x *ReadIndexResponse) Reset() {
 	*x = ReadIndexResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1529,7 @@ func (x *ReadIndexResponse) String() string {
 func (*ReadIndexResponse) ProtoMessage() {}
 
 func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[20]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1542,7 @@ func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadIndexResponse) GetRecords() []*Record {
@@ -1518,7 +1582,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1594,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[21]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1607,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutRequest) GetHandle() string {
@@ -1596,7 +1660,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1672,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[22]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1685,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 type DeleteRequest struct {
@@ -1639,7 +1703,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1715,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[23]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1728,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteRequest) GetHandle() string {
@@ -1710,7 +1774,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1786,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[24]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1799,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 type AddRequest struct {
@@ -1758,7 +1822,7 @@ type AddRequest struct {
 
 func (x *AddRequest) Reset() {
 	*x = AddRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1834,7 @@ func (x *AddRequest) String() string {
 func (*AddRequest) ProtoMessage() {}
 
 func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[25]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1847,7 @@ func (x *AddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
 func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddRequest) GetHandle() string {
@@ -1850,7 +1914,7 @@ type AddResponse struct {
 
 func (x *AddResponse) Reset() {
 	*x = AddResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1926,7 @@ func (x *AddResponse) String() string {
 func (*AddResponse) ProtoMessage() {}
 
 func (x *AddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[26]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1939,7 @@ func (x *AddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResponse.ProtoReflect.Descriptor instead.
 func (*AddResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 type CallRequest struct {
@@ -1899,7 +1963,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1975,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[27]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1988,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CallRequest) GetHandle() string {
@@ -1992,7 +2056,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2068,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[28]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2081,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallResponse) GetResult() []byte {
@@ -2041,7 +2105,7 @@ type Alternative struct {
 
 func (x *Alternative) Reset() {
 	*x = Alternative{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2117,7 @@ func (x *Alternative) String() string {
 func (*Alternative) ProtoMessage() {}
 
 func (x *Alternative) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[29]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2130,7 @@ func (x *Alternative) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alternative.ProtoReflect.Descriptor instead.
 func (*Alternative) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Alternative) GetAt() *Key {
@@ -2119,7 +2183,7 @@ type CallFirstRequest struct {
 
 func (x *CallFirstRequest) Reset() {
 	*x = CallFirstRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2195,7 @@ func (x *CallFirstRequest) String() string {
 func (*CallFirstRequest) ProtoMessage() {}
 
 func (x *CallFirstRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[30]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2208,7 @@ func (x *CallFirstRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallFirstRequest.ProtoReflect.Descriptor instead.
 func (*CallFirstRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallFirstRequest) GetHandle() string {
@@ -2186,7 +2250,7 @@ type CallFirstResponse struct {
 
 func (x *CallFirstResponse) Reset() {
 	*x = CallFirstResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2262,7 @@ func (x *CallFirstResponse) String() string {
 func (*CallFirstResponse) ProtoMessage() {}
 
 func (x *CallFirstResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[31]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2275,7 @@ func (x *CallFirstResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallFirstResponse.ProtoReflect.Descriptor instead.
 func (*CallFirstResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CallFirstResponse) GetIndex() uint32 {
@@ -2237,7 +2301,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2313,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[32]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2326,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitRequest) GetHandle() string {
@@ -2282,7 +2346,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2358,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[33]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2371,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommitResponse) GetTimestamp() int64 {
@@ -2328,7 +2392,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2404,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[34]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2417,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AbortRequest) GetHandle() string {
@@ -2380,7 +2444,7 @@ type AbortResponse struct {
 
 func (x *AbortResponse) Reset() {
 	*x = AbortResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2456,7 @@ func (x *AbortResponse) String() string {
 func (*AbortResponse) ProtoMessage() {}
 
 func (x *AbortResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[35]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2469,7 @@ func (x *AbortResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortResponse.ProtoReflect.Descriptor instead.
 func (*AbortResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AbortResponse) GetOutcome() Outcome {
@@ -2424,7 +2488,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2500,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[36]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2513,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetOutcomeRequest) GetHandle() string {
@@ -2470,7 +2534,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2546,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[37]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2559,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -2521,7 +2585,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2597,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[38]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2610,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewRequest) GetHandles() []string {
@@ -2569,7 +2633,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2645,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[39]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2658,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RenewResponse) GetFailures() []*RenewalFailure {
@@ -2632,7 +2696,7 @@ type RenewalFailure struct {
 
 func (x *RenewalFailure) Reset() {
 	*x = RenewalFailure{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2708,7 @@ func (x *RenewalFailure) String() string {
 func (*RenewalFailure) ProtoMessage() {}
 
 func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[40]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2721,7 @@ func (x *RenewalFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewalFailure.ProtoReflect.Descriptor instead.
 func (*RenewalFailure) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RenewalFailure) GetHandle() string {
@@ -2695,7 +2759,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2771,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[41]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2784,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Event) GetTopic() string {
@@ -2758,7 +2822,7 @@ type EmitRequest struct {
 
 func (x *EmitRequest) Reset() {
 	*x = EmitRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2834,7 @@ func (x *EmitRequest) String() string {
 func (*EmitRequest) ProtoMessage() {}
 
 func (x *EmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[42]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2847,7 @@ func (x *EmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitRequest.ProtoReflect.Descriptor instead.
 func (*EmitRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EmitRequest) GetHandle() string {
@@ -2822,7 +2886,7 @@ type EmitResponse struct {
 
 func (x *EmitResponse) Reset() {
 	*x = EmitResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2898,7 @@ func (x *EmitResponse) String() string {
 func (*EmitResponse) ProtoMessage() {}
 
 func (x *EmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[43]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2911,7 @@ func (x *EmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmitResponse.ProtoReflect.Descriptor instead.
 func (*EmitResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{43}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{44}
 }
 
 type ReadFeedRequest struct {
@@ -2871,7 +2935,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2947,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[44]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2960,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{44}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadFeedRequest) GetCursor() string {
@@ -2961,7 +3025,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3037,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[45]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3050,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{45}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadFeedResponse) GetChanges() []*Change {
@@ -3023,7 +3087,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3099,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[46]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3112,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{46}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Change) GetTimestamp() int64 {
@@ -3090,7 +3154,7 @@ type RetentionCriteria struct {
 
 func (x *RetentionCriteria) Reset() {
 	*x = RetentionCriteria{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3166,7 @@ func (x *RetentionCriteria) String() string {
 func (*RetentionCriteria) ProtoMessage() {}
 
 func (x *RetentionCriteria) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[47]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3179,7 @@ func (x *RetentionCriteria) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionCriteria.ProtoReflect.Descriptor instead.
 func (*RetentionCriteria) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{47}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RetentionCriteria) GetRule() string {
@@ -3166,7 +3230,7 @@ type RaiseFloorRequest struct {
 
 func (x *RaiseFloorRequest) Reset() {
 	*x = RaiseFloorRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3242,7 @@ func (x *RaiseFloorRequest) String() string {
 func (*RaiseFloorRequest) ProtoMessage() {}
 
 func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[48]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3255,7 @@ func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFloorRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{48}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RaiseFloorRequest) GetCriteria() *RetentionCriteria {
@@ -3229,7 +3293,7 @@ type RaiseFloorResponse struct {
 
 func (x *RaiseFloorResponse) Reset() {
 	*x = RaiseFloorResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3305,7 @@ func (x *RaiseFloorResponse) String() string {
 func (*RaiseFloorResponse) ProtoMessage() {}
 
 func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[49]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3318,7 @@ func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFloorResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{49}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RaiseFloorResponse) GetCriteria() *RetentionCriteria {
@@ -3288,7 +3352,7 @@ type ListFinishedRequest struct {
 
 func (x *ListFinishedRequest) Reset() {
 	*x = ListFinishedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3364,7 @@ func (x *ListFinishedRequest) String() string {
 func (*ListFinishedRequest) ProtoMessage() {}
 
 func (x *ListFinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[50]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3377,7 @@ func (x *ListFinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFinishedRequest.ProtoReflect.Descriptor instead.
 func (*ListFinishedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{50}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListFinishedRequest) GetCriteria() *RetentionCriteria {
@@ -3342,7 +3406,7 @@ type FinishedRecord struct {
 
 func (x *FinishedRecord) Reset() {
 	*x = FinishedRecord{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3418,7 @@ func (x *FinishedRecord) String() string {
 func (*FinishedRecord) ProtoMessage() {}
 
 func (x *FinishedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[51]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3431,7 @@ func (x *FinishedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedRecord.ProtoReflect.Descriptor instead.
 func (*FinishedRecord) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{51}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FinishedRecord) GetDocument() string {
@@ -3396,7 +3460,7 @@ type ListFinishedResponse struct {
 
 func (x *ListFinishedResponse) Reset() {
 	*x = ListFinishedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3472,7 @@ func (x *ListFinishedResponse) String() string {
 func (*ListFinishedResponse) ProtoMessage() {}
 
 func (x *ListFinishedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[52]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3485,7 @@ func (x *ListFinishedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFinishedResponse.ProtoReflect.Descriptor instead.
 func (*ListFinishedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{52}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListFinishedResponse) GetRecords() []*FinishedRecord {
@@ -3449,7 +3513,7 @@ type FreeFinishedRequest struct {
 
 func (x *FreeFinishedRequest) Reset() {
 	*x = FreeFinishedRequest{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3525,7 @@ func (x *FreeFinishedRequest) String() string {
 func (*FreeFinishedRequest) ProtoMessage() {}
 
 func (x *FreeFinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[53]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3538,7 @@ func (x *FreeFinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeFinishedRequest.ProtoReflect.Descriptor instead.
 func (*FreeFinishedRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{53}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FreeFinishedRequest) GetCriteria() *RetentionCriteria {
@@ -3509,7 +3573,7 @@ type FreeFinishedResponse struct {
 
 func (x *FreeFinishedResponse) Reset() {
 	*x = FreeFinishedResponse{}
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[54]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3585,7 @@ func (x *FreeFinishedResponse) String() string {
 func (*FreeFinishedResponse) ProtoMessage() {}
 
 func (x *FreeFinishedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_v1_transaction_proto_msgTypes[54]
+	mi := &file_fencetx_v1_transaction_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3598,7 @@ func (x *FreeFinishedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreeFinishedResponse.ProtoReflect.Descriptor instead.
 func (*FreeFinishedResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{54}
+	return file_fencetx_v1_transaction_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FreeFinishedResponse) GetDeletedCount() uint32 {
@@ -3609,7 +3673,7 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12+\n" +
-	"\x11leads_coordinator\x18\x03 \x01(\bR\x10leadsCoordinator\"\xd4\x01\n" +
+	"\x11leads_coordinator\x18\x03 \x01(\bR\x10leadsCoordinator\"\x86\x02\n" +
 	"\n" +
 	"RunRequest\x12\x1c\n" +
 	"\tprocedure\x18\x01 \x01(\tR\tprocedure\x12\x1c\n" +
@@ -3618,7 +3682,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x10\n" +
 	"\x03age\x18\x04 \x01(\x03R\x03age\x12'\n" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x120\n" +
-	"\bsnapshot\x18\x06 \x01(\v2\x14.fencetx.v1.SnapshotR\bsnapshot\"Y\n" +
+	"\bsnapshot\x18\x06 \x01(\v2\x14.fencetx.v1.SnapshotR\bsnapshot\x120\n" +
+	"\aattempt\x18\a \x01(\v2\x16.fencetx.v1.RunAttemptR\aattempt\"H\n" +
+	"\n" +
+	"RunAttempt\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12#\n" +
+	"\runknown_count\x18\x02 \x01(\rR\funknownCount\"Y\n" +
 	"\bSnapshot\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x03R\fminTimestamp\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\"C\n" +
@@ -3874,7 +3943,7 @@ func file_fencetx_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_fencetx_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                    // 0: fencetx.v1.Outcome
 	(*Key)(nil),                     // 1: fencetx.v1.Key
@@ -3885,140 +3954,142 @@ var file_fencetx_v1_transaction_proto_goTypes = []any{
 	(*Site)(nil),                    // 6: fencetx.v1.Site
 	(*Node)(nil),                    // 7: fencetx.v1.Node
 	(*RunRequest)(nil),              // 8: fencetx.v1.RunRequest
-	(*Snapshot)(nil),                // 9: fencetx.v1.Snapshot
-	(*RunResponse)(nil),             // 10: fencetx.v1.RunResponse
-	(*BeginRequest)(nil),            // 11: fencetx.v1.BeginRequest
-	(*BeginResponse)(nil),           // 12: fencetx.v1.BeginResponse
-	(*BeginChildRequest)(nil),       // 13: fencetx.v1.BeginChildRequest
-	(*BeginChildResponse)(nil),      // 14: fencetx.v1.BeginChildResponse
-	(*GetRequest)(nil),              // 15: fencetx.v1.GetRequest
-	(*GetResponse)(nil),             // 16: fencetx.v1.GetResponse
-	(*Record)(nil),                  // 17: fencetx.v1.Record
-	(*ReadRangeRequest)(nil),        // 18: fencetx.v1.ReadRangeRequest
-	(*ReadRangeResponse)(nil),       // 19: fencetx.v1.ReadRangeResponse
-	(*ReadIndexRequest)(nil),        // 20: fencetx.v1.ReadIndexRequest
-	(*ReadIndexResponse)(nil),       // 21: fencetx.v1.ReadIndexResponse
-	(*PutRequest)(nil),              // 22: fencetx.v1.PutRequest
-	(*PutResponse)(nil),             // 23: fencetx.v1.PutResponse
-	(*DeleteRequest)(nil),           // 24: fencetx.v1.DeleteRequest
-	(*DeleteResponse)(nil),          // 25: fencetx.v1.DeleteResponse
-	(*AddRequest)(nil),              // 26: fencetx.v1.AddRequest
-	(*AddResponse)(nil),             // 27: fencetx.v1.AddResponse
-	(*CallRequest)(nil),             // 28: fencetx.v1.CallRequest
-	(*CallResponse)(nil),            // 29: fencetx.v1.CallResponse
-	(*Alternative)(nil),             // 30: fencetx.v1.Alternative
-	(*CallFirstRequest)(nil),        // 31: fencetx.v1.CallFirstRequest
-	(*CallFirstResponse)(nil),       // 32: fencetx.v1.CallFirstResponse
-	(*CommitRequest)(nil),           // 33: fencetx.v1.CommitRequest
-	(*CommitResponse)(nil),          // 34: fencetx.v1.CommitResponse
-	(*AbortRequest)(nil),            // 35: fencetx.v1.AbortRequest
-	(*AbortResponse)(nil),           // 36: fencetx.v1.AbortResponse
-	(*GetOutcomeRequest)(nil),       // 37: fencetx.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 38: fencetx.v1.GetOutcomeResponse
-	(*RenewRequest)(nil),            // 39: fencetx.v1.RenewRequest
-	(*RenewResponse)(nil),           // 40: fencetx.v1.RenewResponse
-	(*RenewalFailure)(nil),          // 41: fencetx.v1.RenewalFailure
-	(*Event)(nil),                   // 42: fencetx.v1.Event
-	(*EmitRequest)(nil),             // 43: fencetx.v1.EmitRequest
-	(*EmitResponse)(nil),            // 44: fencetx.v1.EmitResponse
-	(*ReadFeedRequest)(nil),         // 45: fencetx.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),        // 46: fencetx.v1.ReadFeedResponse
-	(*Change)(nil),                  // 47: fencetx.v1.Change
-	(*RetentionCriteria)(nil),       // 48: fencetx.v1.RetentionCriteria
-	(*RaiseFloorRequest)(nil),       // 49: fencetx.v1.RaiseFloorRequest
-	(*RaiseFloorResponse)(nil),      // 50: fencetx.v1.RaiseFloorResponse
-	(*ListFinishedRequest)(nil),     // 51: fencetx.v1.ListFinishedRequest
-	(*FinishedRecord)(nil),          // 52: fencetx.v1.FinishedRecord
-	(*ListFinishedResponse)(nil),    // 53: fencetx.v1.ListFinishedResponse
-	(*FreeFinishedRequest)(nil),     // 54: fencetx.v1.FreeFinishedRequest
-	(*FreeFinishedResponse)(nil),    // 55: fencetx.v1.FreeFinishedResponse
-	(*Error)(nil),                   // 56: fencetx.v1.Error
-	(*timestamppb.Timestamp)(nil),   // 57: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 58: google.protobuf.Duration
+	(*RunAttempt)(nil),              // 9: fencetx.v1.RunAttempt
+	(*Snapshot)(nil),                // 10: fencetx.v1.Snapshot
+	(*RunResponse)(nil),             // 11: fencetx.v1.RunResponse
+	(*BeginRequest)(nil),            // 12: fencetx.v1.BeginRequest
+	(*BeginResponse)(nil),           // 13: fencetx.v1.BeginResponse
+	(*BeginChildRequest)(nil),       // 14: fencetx.v1.BeginChildRequest
+	(*BeginChildResponse)(nil),      // 15: fencetx.v1.BeginChildResponse
+	(*GetRequest)(nil),              // 16: fencetx.v1.GetRequest
+	(*GetResponse)(nil),             // 17: fencetx.v1.GetResponse
+	(*Record)(nil),                  // 18: fencetx.v1.Record
+	(*ReadRangeRequest)(nil),        // 19: fencetx.v1.ReadRangeRequest
+	(*ReadRangeResponse)(nil),       // 20: fencetx.v1.ReadRangeResponse
+	(*ReadIndexRequest)(nil),        // 21: fencetx.v1.ReadIndexRequest
+	(*ReadIndexResponse)(nil),       // 22: fencetx.v1.ReadIndexResponse
+	(*PutRequest)(nil),              // 23: fencetx.v1.PutRequest
+	(*PutResponse)(nil),             // 24: fencetx.v1.PutResponse
+	(*DeleteRequest)(nil),           // 25: fencetx.v1.DeleteRequest
+	(*DeleteResponse)(nil),          // 26: fencetx.v1.DeleteResponse
+	(*AddRequest)(nil),              // 27: fencetx.v1.AddRequest
+	(*AddResponse)(nil),             // 28: fencetx.v1.AddResponse
+	(*CallRequest)(nil),             // 29: fencetx.v1.CallRequest
+	(*CallResponse)(nil),            // 30: fencetx.v1.CallResponse
+	(*Alternative)(nil),             // 31: fencetx.v1.Alternative
+	(*CallFirstRequest)(nil),        // 32: fencetx.v1.CallFirstRequest
+	(*CallFirstResponse)(nil),       // 33: fencetx.v1.CallFirstResponse
+	(*CommitRequest)(nil),           // 34: fencetx.v1.CommitRequest
+	(*CommitResponse)(nil),          // 35: fencetx.v1.CommitResponse
+	(*AbortRequest)(nil),            // 36: fencetx.v1.AbortRequest
+	(*AbortResponse)(nil),           // 37: fencetx.v1.AbortResponse
+	(*GetOutcomeRequest)(nil),       // 38: fencetx.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 39: fencetx.v1.GetOutcomeResponse
+	(*RenewRequest)(nil),            // 40: fencetx.v1.RenewRequest
+	(*RenewResponse)(nil),           // 41: fencetx.v1.RenewResponse
+	(*RenewalFailure)(nil),          // 42: fencetx.v1.RenewalFailure
+	(*Event)(nil),                   // 43: fencetx.v1.Event
+	(*EmitRequest)(nil),             // 44: fencetx.v1.EmitRequest
+	(*EmitResponse)(nil),            // 45: fencetx.v1.EmitResponse
+	(*ReadFeedRequest)(nil),         // 46: fencetx.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),        // 47: fencetx.v1.ReadFeedResponse
+	(*Change)(nil),                  // 48: fencetx.v1.Change
+	(*RetentionCriteria)(nil),       // 49: fencetx.v1.RetentionCriteria
+	(*RaiseFloorRequest)(nil),       // 50: fencetx.v1.RaiseFloorRequest
+	(*RaiseFloorResponse)(nil),      // 51: fencetx.v1.RaiseFloorResponse
+	(*ListFinishedRequest)(nil),     // 52: fencetx.v1.ListFinishedRequest
+	(*FinishedRecord)(nil),          // 53: fencetx.v1.FinishedRecord
+	(*ListFinishedResponse)(nil),    // 54: fencetx.v1.ListFinishedResponse
+	(*FreeFinishedRequest)(nil),     // 55: fencetx.v1.FreeFinishedRequest
+	(*FreeFinishedResponse)(nil),    // 56: fencetx.v1.FreeFinishedResponse
+	(*Error)(nil),                   // 57: fencetx.v1.Error
+	(*timestamppb.Timestamp)(nil),   // 58: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 59: google.protobuf.Duration
 }
 var file_fencetx_v1_transaction_proto_depIdxs = []int32{
 	6,  // 0: fencetx.v1.DescribeClusterResponse.sites:type_name -> fencetx.v1.Site
 	5,  // 1: fencetx.v1.DescribeClusterResponse.instance:type_name -> fencetx.v1.Instance
 	7,  // 2: fencetx.v1.Site.nodes:type_name -> fencetx.v1.Node
-	9,  // 3: fencetx.v1.RunRequest.snapshot:type_name -> fencetx.v1.Snapshot
-	1,  // 4: fencetx.v1.GetRequest.key:type_name -> fencetx.v1.Key
-	2,  // 5: fencetx.v1.GetResponse.value:type_name -> fencetx.v1.Value
-	1,  // 6: fencetx.v1.Record.key:type_name -> fencetx.v1.Key
-	2,  // 7: fencetx.v1.Record.value:type_name -> fencetx.v1.Value
-	9,  // 8: fencetx.v1.ReadRangeRequest.snapshot:type_name -> fencetx.v1.Snapshot
-	17, // 9: fencetx.v1.ReadRangeResponse.records:type_name -> fencetx.v1.Record
-	9,  // 10: fencetx.v1.ReadIndexRequest.snapshot:type_name -> fencetx.v1.Snapshot
-	17, // 11: fencetx.v1.ReadIndexResponse.records:type_name -> fencetx.v1.Record
-	1,  // 12: fencetx.v1.PutRequest.key:type_name -> fencetx.v1.Key
-	2,  // 13: fencetx.v1.PutRequest.value:type_name -> fencetx.v1.Value
-	1,  // 14: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
-	1,  // 15: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
-	1,  // 16: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
-	1,  // 17: fencetx.v1.Alternative.at:type_name -> fencetx.v1.Key
-	30, // 18: fencetx.v1.CallFirstRequest.alternatives:type_name -> fencetx.v1.Alternative
-	0,  // 19: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
-	0,  // 20: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
-	41, // 21: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
-	0,  // 22: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
-	56, // 23: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
-	42, // 24: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
-	47, // 25: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
-	57, // 26: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
-	42, // 27: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
-	57, // 28: fencetx.v1.RetentionCriteria.before:type_name -> google.protobuf.Timestamp
-	48, // 29: fencetx.v1.RaiseFloorRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
-	58, // 30: fencetx.v1.RaiseFloorRequest.older_than:type_name -> google.protobuf.Duration
-	48, // 31: fencetx.v1.RaiseFloorResponse.criteria:type_name -> fencetx.v1.RetentionCriteria
-	48, // 32: fencetx.v1.ListFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
-	52, // 33: fencetx.v1.ListFinishedResponse.records:type_name -> fencetx.v1.FinishedRecord
-	48, // 34: fencetx.v1.FreeFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
-	3,  // 35: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
-	8,  // 36: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
-	11, // 37: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
-	13, // 38: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
-	15, // 39: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
-	18, // 40: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
-	20, // 41: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
-	22, // 42: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
-	24, // 43: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
-	26, // 44: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
-	28, // 45: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
-	31, // 46: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
-	33, // 47: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
-	35, // 48: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
-	37, // 49: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
-	39, // 50: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
-	43, // 51: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
-	45, // 52: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
-	49, // 53: fencetx.v1.TransactionService.RaiseFloor:input_type -> fencetx.v1.RaiseFloorRequest
-	51, // 54: fencetx.v1.TransactionService.ListFinished:input_type -> fencetx.v1.ListFinishedRequest
-	54, // 55: fencetx.v1.TransactionService.FreeFinished:input_type -> fencetx.v1.FreeFinishedRequest
-	4,  // 56: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
-	10, // 57: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
-	12, // 58: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
-	14, // 59: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
-	16, // 60: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
-	19, // 61: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
-	21, // 62: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
-	23, // 63: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
-	25, // 64: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
-	27, // 65: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
-	29, // 66: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
-	32, // 67: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
-	34, // 68: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
-	36, // 69: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
-	38, // 70: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
-	40, // 71: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
-	44, // 72: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
-	46, // 73: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
-	50, // 74: fencetx.v1.TransactionService.RaiseFloor:output_type -> fencetx.v1.RaiseFloorResponse
-	53, // 75: fencetx.v1.TransactionService.ListFinished:output_type -> fencetx.v1.ListFinishedResponse
-	55, // 76: fencetx.v1.TransactionService.FreeFinished:output_type -> fencetx.v1.FreeFinishedResponse
-	56, // [56:77] is the sub-list for method output_type
-	35, // [35:56] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	10, // 3: fencetx.v1.RunRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	9,  // 4: fencetx.v1.RunRequest.attempt:type_name -> fencetx.v1.RunAttempt
+	1,  // 5: fencetx.v1.GetRequest.key:type_name -> fencetx.v1.Key
+	2,  // 6: fencetx.v1.GetResponse.value:type_name -> fencetx.v1.Value
+	1,  // 7: fencetx.v1.Record.key:type_name -> fencetx.v1.Key
+	2,  // 8: fencetx.v1.Record.value:type_name -> fencetx.v1.Value
+	10, // 9: fencetx.v1.ReadRangeRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	18, // 10: fencetx.v1.ReadRangeResponse.records:type_name -> fencetx.v1.Record
+	10, // 11: fencetx.v1.ReadIndexRequest.snapshot:type_name -> fencetx.v1.Snapshot
+	18, // 12: fencetx.v1.ReadIndexResponse.records:type_name -> fencetx.v1.Record
+	1,  // 13: fencetx.v1.PutRequest.key:type_name -> fencetx.v1.Key
+	2,  // 14: fencetx.v1.PutRequest.value:type_name -> fencetx.v1.Value
+	1,  // 15: fencetx.v1.DeleteRequest.key:type_name -> fencetx.v1.Key
+	1,  // 16: fencetx.v1.AddRequest.key:type_name -> fencetx.v1.Key
+	1,  // 17: fencetx.v1.CallRequest.at:type_name -> fencetx.v1.Key
+	1,  // 18: fencetx.v1.Alternative.at:type_name -> fencetx.v1.Key
+	31, // 19: fencetx.v1.CallFirstRequest.alternatives:type_name -> fencetx.v1.Alternative
+	0,  // 20: fencetx.v1.AbortResponse.outcome:type_name -> fencetx.v1.Outcome
+	0,  // 21: fencetx.v1.GetOutcomeResponse.outcome:type_name -> fencetx.v1.Outcome
+	42, // 22: fencetx.v1.RenewResponse.failures:type_name -> fencetx.v1.RenewalFailure
+	0,  // 23: fencetx.v1.RenewalFailure.outcome:type_name -> fencetx.v1.Outcome
+	57, // 24: fencetx.v1.RenewalFailure.cause:type_name -> fencetx.v1.Error
+	43, // 25: fencetx.v1.EmitRequest.event:type_name -> fencetx.v1.Event
+	48, // 26: fencetx.v1.ReadFeedResponse.changes:type_name -> fencetx.v1.Change
+	58, // 27: fencetx.v1.Change.time:type_name -> google.protobuf.Timestamp
+	43, // 28: fencetx.v1.Change.events:type_name -> fencetx.v1.Event
+	58, // 29: fencetx.v1.RetentionCriteria.before:type_name -> google.protobuf.Timestamp
+	49, // 30: fencetx.v1.RaiseFloorRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	59, // 31: fencetx.v1.RaiseFloorRequest.older_than:type_name -> google.protobuf.Duration
+	49, // 32: fencetx.v1.RaiseFloorResponse.criteria:type_name -> fencetx.v1.RetentionCriteria
+	49, // 33: fencetx.v1.ListFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	53, // 34: fencetx.v1.ListFinishedResponse.records:type_name -> fencetx.v1.FinishedRecord
+	49, // 35: fencetx.v1.FreeFinishedRequest.criteria:type_name -> fencetx.v1.RetentionCriteria
+	3,  // 36: fencetx.v1.TransactionService.DescribeCluster:input_type -> fencetx.v1.DescribeClusterRequest
+	8,  // 37: fencetx.v1.TransactionService.Run:input_type -> fencetx.v1.RunRequest
+	12, // 38: fencetx.v1.TransactionService.Begin:input_type -> fencetx.v1.BeginRequest
+	14, // 39: fencetx.v1.TransactionService.BeginChild:input_type -> fencetx.v1.BeginChildRequest
+	16, // 40: fencetx.v1.TransactionService.Get:input_type -> fencetx.v1.GetRequest
+	19, // 41: fencetx.v1.TransactionService.ReadRange:input_type -> fencetx.v1.ReadRangeRequest
+	21, // 42: fencetx.v1.TransactionService.ReadIndex:input_type -> fencetx.v1.ReadIndexRequest
+	23, // 43: fencetx.v1.TransactionService.Put:input_type -> fencetx.v1.PutRequest
+	25, // 44: fencetx.v1.TransactionService.Delete:input_type -> fencetx.v1.DeleteRequest
+	27, // 45: fencetx.v1.TransactionService.Add:input_type -> fencetx.v1.AddRequest
+	29, // 46: fencetx.v1.TransactionService.Call:input_type -> fencetx.v1.CallRequest
+	32, // 47: fencetx.v1.TransactionService.CallFirst:input_type -> fencetx.v1.CallFirstRequest
+	34, // 48: fencetx.v1.TransactionService.Commit:input_type -> fencetx.v1.CommitRequest
+	36, // 49: fencetx.v1.TransactionService.Abort:input_type -> fencetx.v1.AbortRequest
+	38, // 50: fencetx.v1.TransactionService.GetOutcome:input_type -> fencetx.v1.GetOutcomeRequest
+	40, // 51: fencetx.v1.TransactionService.Renew:input_type -> fencetx.v1.RenewRequest
+	44, // 52: fencetx.v1.TransactionService.Emit:input_type -> fencetx.v1.EmitRequest
+	46, // 53: fencetx.v1.TransactionService.ReadFeed:input_type -> fencetx.v1.ReadFeedRequest
+	50, // 54: fencetx.v1.TransactionService.RaiseFloor:input_type -> fencetx.v1.RaiseFloorRequest
+	52, // 55: fencetx.v1.TransactionService.ListFinished:input_type -> fencetx.v1.ListFinishedRequest
+	55, // 56: fencetx.v1.TransactionService.FreeFinished:input_type -> fencetx.v1.FreeFinishedRequest
+	4,  // 57: fencetx.v1.TransactionService.DescribeCluster:output_type -> fencetx.v1.DescribeClusterResponse
+	11, // 58: fencetx.v1.TransactionService.Run:output_type -> fencetx.v1.RunResponse
+	13, // 59: fencetx.v1.TransactionService.Begin:output_type -> fencetx.v1.BeginResponse
+	15, // 60: fencetx.v1.TransactionService.BeginChild:output_type -> fencetx.v1.BeginChildResponse
+	17, // 61: fencetx.v1.TransactionService.Get:output_type -> fencetx.v1.GetResponse
+	20, // 62: fencetx.v1.TransactionService.ReadRange:output_type -> fencetx.v1.ReadRangeResponse
+	22, // 63: fencetx.v1.TransactionService.ReadIndex:output_type -> fencetx.v1.ReadIndexResponse
+	24, // 64: fencetx.v1.TransactionService.Put:output_type -> fencetx.v1.PutResponse
+	26, // 65: fencetx.v1.TransactionService.Delete:output_type -> fencetx.v1.DeleteResponse
+	28, // 66: fencetx.v1.TransactionService.Add:output_type -> fencetx.v1.AddResponse
+	30, // 67: fencetx.v1.TransactionService.Call:output_type -> fencetx.v1.CallResponse
+	33, // 68: fencetx.v1.TransactionService.CallFirst:output_type -> fencetx.v1.CallFirstResponse
+	35, // 69: fencetx.v1.TransactionService.Commit:output_type -> fencetx.v1.CommitResponse
+	37, // 70: fencetx.v1.TransactionService.Abort:output_type -> fencetx.v1.AbortResponse
+	39, // 71: fencetx.v1.TransactionService.GetOutcome:output_type -> fencetx.v1.GetOutcomeResponse
+	41, // 72: fencetx.v1.TransactionService.Renew:output_type -> fencetx.v1.RenewResponse
+	45, // 73: fencetx.v1.TransactionService.Emit:output_type -> fencetx.v1.EmitResponse
+	47, // 74: fencetx.v1.TransactionService.ReadFeed:output_type -> fencetx.v1.ReadFeedResponse
+	51, // 75: fencetx.v1.TransactionService.RaiseFloor:output_type -> fencetx.v1.RaiseFloorResponse
+	54, // 76: fencetx.v1.TransactionService.ListFinished:output_type -> fencetx.v1.ListFinishedResponse
+	56, // 77: fencetx.v1.TransactionService.FreeFinished:output_type -> fencetx.v1.FreeFinishedResponse
+	57, // [57:78] is the sub-list for method output_type
+	36, // [36:57] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_v1_transaction_proto_init() }
@@ -4031,15 +4102,15 @@ func file_fencetx_v1_transaction_proto_init() {
 		(*Value_Data)(nil),
 		(*Value_Counter)(nil),
 	}
-	file_fencetx_v1_transaction_proto_msgTypes[25].OneofWrappers = []any{}
-	file_fencetx_v1_transaction_proto_msgTypes[31].OneofWrappers = []any{}
+	file_fencetx_v1_transaction_proto_msgTypes[26].OneofWrappers = []any{}
+	file_fencetx_v1_transaction_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_v1_transaction_proto_rawDesc), len(file_fencetx_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,7 @@ function hasUnreachableCoordinator(message: unknown): boolean {
 
 function sortByPreference(endpoints: Endpoint[]): Endpoint[] {
   const now = performance.now();
-  return endpoints.toSorted((left, right) => Math.max(left.backoffDeadline, now) - Math.max(right.backoffDeadline, now));
+  return endpoints.toSorted((left, right) => left.checkBackoff(now) - right.checkBackoff(now));
 }
 
 /** Channel sends each request to the most preferred node that works. No node receives a request twice. */
@@ -93,13 +93,15 @@ export class Channel {
       }
     }
     const now = performance.now();
+    this.#checkActive(attempt);
     const endpoints = sortByPreference(attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints);
+    const getRemainingAttempt = () => ({ ...attempt, timeoutMs: Math.max(Math.ceil(attempt.timeoutMs - (performance.now() - now)), 1) });
     let lastError: unknown;
     for (const endpoint of endpoints) {
       this.#checkActive(attempt);
       let isSent = false;
       try {
-        const transport = await endpoint.openConnection(attempt.timeoutMs);
+        const transport = await endpoint.acquireConnection(getRemainingAttempt());
         this.#checkActive(attempt);
         isSent = true;
         const headers = new Headers(attempt.headers);
@@ -113,7 +115,7 @@ export class Channel {
           }
           headers.set(mayRepeatHeader, "true");
         }
-        const response = await endpoint.sendRequest(transport, method, request, { ...attempt, headers });
+        const response = await endpoint.sendRequest(transport, method, request, { ...getRemainingAttempt(), headers });
         this.#instance ??= response.header.get(instanceHeader);
         if (hasUnreachableCoordinator(response.message)) {
           endpoint.startBackoff();

@@ -1,6 +1,7 @@
 import { create, type DescMethod, type DescService } from "@bufbuild/protobuf";
 import { createClient, type Client as ServiceClient, type Transport, type UnaryResponse } from "@connectrpc/connect";
 
+import { AttemptOrder } from "./attempt.js";
 import { Channel, type ClientOptions } from "./channel.js";
 import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
@@ -26,7 +27,7 @@ export interface SnapshotOptions {
 
 /** TransactionOptions apply to runTransaction. */
 export interface TransactionOptions extends RetryOptions {
-  /** Declares that a second commit is harmless, so that an unknown outcome is retried. */
+  /** Declares that a second commit is harmless, so that an unknown outcome is retried. After a success, no earlier attempt can commit. */
   idempotent?: boolean;
 }
 
@@ -73,11 +74,15 @@ export class Client {
     const request = copyRequest(method.run.input, { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot });
     const effect = snapshot ? "none" : idempotent || idempotencyKey ? "idempotent" : "non_idempotent";
     const policy: RetryPolicy = idempotencyKey && !snapshot ? { effect, isUndecided: isTransientRefusal } : { effect };
-    const sendRun = (attempt: Attempt, sendProxied?: () => Promise<RunResult>): Promise<RunResult> =>
-      this.#channel.sendRequest(method.run, { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs }, attempt, sendProxied).catch((error: FencetxError) => {
+    const order = effect === "idempotent" && !idempotencyKey ? new AttemptOrder() : undefined;
+    const sendRun = (attempt: Attempt, sendProxied?: () => Promise<RunResult>): Promise<RunResult> => {
+      const fields = { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs, attempt: order?.createAttempt() };
+      return this.#channel.sendRequest(method.run, fields, attempt, sendProxied).catch((error: FencetxError) => {
         request.age ||= BigInt(error.metadata.get("Fencetx-Age") ?? 0);
+        order?.recordFailure(error);
         throw error;
       });
+    };
     // The caller of a built-in procedure may lack the right to begin a transaction.
     const needsClaim = !snapshot && !idempotencyKey && !request.procedure.startsWith("fencetx.");
     const { message } = await runWithRetries({ ...policy, runsProcedures: true }, options, (attempt) => sendRun(attempt, needsClaim ? () => this.#sendWithClaim(attempt, sendRun) : undefined));
@@ -93,10 +98,28 @@ export class Client {
   async runTransaction<Result>(body: (transaction: Transaction) => Promise<Result>, options: TransactionOptions = {}): Promise<Result> {
     checkOptionNames(options, ["idempotent"]);
     const priority = { age: 0n };
+    let undecidedHandle: string | undefined;
     return runWithRetries({ effect: options.idempotent ? "idempotent" : "non_idempotent", runsProcedures: true }, options, async (attempt) => {
+      if (undecidedHandle !== undefined) {
+        await this.#requireDecision(undecidedHandle, attempt);
+        undecidedHandle = undefined;
+      }
       const lifecycle = await runWithRetries({ effect: "none" }, { ...attempt, maxAttempts: 1 }, () => this.#sendBegin(priority, attempt));
-      return lifecycle.runBody(() => body(new Transaction(this.#channel, lifecycle)), options.signal);
+      return lifecycle.runBody(() => body(new Transaction(this.#channel, lifecycle)), options.signal).catch((error: unknown) => {
+        undecidedHandle = isFencetxError(error, "outcome_unknown") ? lifecycle.handle : undefined;
+        throw error;
+      });
     });
+  }
+
+  /** #requireDecision resolves only if a late copy of the commit of handle can no longer take effect. */
+  async #requireDecision(handle: string, attempt: Attempt): Promise<void> {
+    const options = { timeoutMs: attempt.timeoutMs, signal: attempt.signal, maxAttempts: 1 };
+    if ((await this.getOutcome(handle, options)).outcome === "open") {
+      // The next attempt asks again if this abort fails or comes too late.
+      await this.#channel.sendRequest(method.abort, { handle }, attempt).catch(() => undefined);
+      throw new FencetxError("unavailable", "the commit of the previous attempt is not decided");
+    }
   }
 
   /** beginTransaction opens a transaction that the client renews until it commits or aborts. */

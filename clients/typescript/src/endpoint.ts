@@ -13,12 +13,12 @@ import { ErrorSchema } from "./gen/fencetx/v1/error_pb.js";
 import { SessionManager } from "./session.js";
 import { describeNodeLoss } from "./nodeloss.js";
 import { waitForFirst, watchSignal } from "./signal.js";
-import { SilenceWatch } from "./silence.js";
+import { connectSuspicionMs, SilenceWatch } from "./silence.js";
 
 /** The client outwaits the node's timeout by this much, so that a timeout usually has a known outcome. */
 export const responseGraceMs = 250;
 
-/** Other nodes are preferred for this long after a node's failure. */
+/** After a node's failure, other nodes are preferred for this long, and then until it has answered a ping. */
 const endpointBackoffMs = 5000;
 /** Node.js resets streams once a session buffers more than this, by default 10. The node's budget is the real limit. */
 const maxSessionMegabytes = 1 << 20;
@@ -40,8 +40,6 @@ export interface Attempt {
 
 /** Endpoint is the client port of one node. */
 export class Endpoint {
-  /** The time, on the clock of performance.now, until which other nodes are preferred. */
-  backoffDeadline = 0;
   readonly url: string;
   readonly #credentials: Credentials;
   readonly #pingIntervalMs: number;
@@ -51,6 +49,9 @@ export class Endpoint {
   #overdueConnection: SessionManager | undefined;
   readonly #openedConnections = new WeakSet<SessionManager>();
   readonly #silenceWatch: SilenceWatch;
+  /** The end of the backoff on the clock of performance.now, or 0 without one. */
+  #backoffDeadline = 0;
+  #isProbing = false;
 
   /** listSubstitutes returns the endpoints that would get this one's requests. */
   constructor(url: string, credentials: Credentials, failureTimeoutMs: number, listSubstitutes: () => Endpoint[]) {
@@ -63,7 +64,38 @@ export class Endpoint {
 
   /** startBackoff makes requests prefer the other nodes. */
   startBackoff(): void {
-    this.backoffDeadline = performance.now() + endpointBackoffMs;
+    this.#backoffDeadline = performance.now() + endpointBackoffMs;
+  }
+
+  /** checkBackoff returns a key by which preferred endpoints sort first. It starts the probe that ends an elapsed backoff. */
+  checkBackoff(now: number): number {
+    const deadline = this.#backoffDeadline;
+    if (deadline !== 0 && deadline <= now && !this.#isProbing) {
+      this.#isProbing = true;
+      const endBackoff = () => (this.#backoffDeadline = this.#backoffDeadline === deadline ? 0 : this.#backoffDeadline);
+      void this.probeNode().then(endBackoff, () => this.startBackoff()).finally(() => (this.#isProbing = false));
+    }
+    return deadline;
+  }
+
+  /** acquireConnection is openConnection for a request. It rejects as soon as attempt ends, or this node is silent while another answers. */
+  async acquireConnection({ timeoutMs, signal }: Attempt): Promise<SessionManager> {
+    const deadline = performance.now() + timeoutMs;
+    let isSettled = false;
+    const connection = this.openConnection(timeoutMs).finally(() => (isSettled = true));
+    let event = await waitForFirst(Math.min(connectSuspicionMs, timeoutMs), signal, connection);
+    if (event === "timeout" && timeoutMs > connectSuspicionMs) {
+      const substitute = this.#silenceWatch.probeSubstitutes().then((hasSubstitute) => (hasSubstitute ? undefined : connection));
+      event = await waitForFirst(deadline - performance.now(), signal, Promise.race([connection, substitute]));
+    }
+    if (isSettled) {
+      return connection;
+    }
+    if (event === "signal") {
+      throw new FencetxError("canceled", "signal is aborted", { cause: signal?.reason });
+    }
+    const problem = event === "timeout" ? `no answer in ${timeoutMs} ms` : "the node is silent, while another answers";
+    throw new FencetxError("unavailable", `connect to ${this.url}: ${problem}`, { reason: event === "timeout" ? timeoutReason : "" });
   }
 
   /** probeNode rejects unless the node answers a ping. */

@@ -3,38 +3,14 @@
 import type { Client as ServiceClient } from "@connectrpc/connect";
 
 import type { Client } from "./client.js";
-import { isTransientRefusal } from "./errors.js";
+import { freightPolicies, type MethodName } from "./freightpolicy.js";
 import { FreightService } from "./gen/fencetx/freight/v1/freight_pb.js";
-import type { RetryPolicy } from "./retry.js";
 import { copyRequest, newFieldError, type MessageCheck } from "./validation.js";
 
 export * from "./gen/fencetx/freight/v1/freight_pb.js";
 
 /** FreightClient has one method for each method of the service. */
 export type FreightClient = ServiceClient<typeof FreightService>;
-
-type MethodName = keyof typeof FreightService.method;
-
-const writePolicy: RetryPolicy = { effect: "idempotent", isUndecided: isTransientRefusal };
-const policies: Record<MethodName, RetryPolicy> = {
-  book: writePolicy,
-  getBooking: { effect: "none" },
-  cancel: writePolicy,
-  amend: writePolicy,
-  reserve: writePolicy,
-  confirm: writePolicy,
-  quote: { effect: "none" },
-  // A hold whose response is lost expires, because nobody has its ID. A rejected one commits its booking ID.
-  hold: writePolicy,
-  keepAlive: { effect: "none", runsProcedures: false },
-  commitHold: { ...writePolicy, runsProcedures: false, isFinal: ({ code }) => code === "aborted" || code === "expired" },
-  abortHold: { ...writePolicy, runsProcedures: false },
-  adjustInventory: writePolicy,
-  readChanges: { effect: "none", runsProcedures: false },
-  listBookings: { effect: "none" },
-  listVoyages: { effect: "none" },
-  findFreeWindows: { effect: "none" },
-};
 
 /** The field of each message for which 0 is valid, so that a node cannot tell an omitted value. */
 const requiredNumbers: Record<string, string> = { Payment: "amount", BerthWindow: "window", BerthQuote: "window", InventoryChange: "quantity" };
@@ -48,7 +24,7 @@ const checkRequiredNumber: MessageCheck = (path, schema, fields) => {
 
 /** createFreightClient returns a client of the freight service whose quotes have no timestamp below one that client has returned. */
 export function createFreightClient(client: Client): FreightClient {
-  const service = client.createServiceClient(FreightService, ({ localName }) => policies[localName as MethodName], checkRequiredNumber);
+  const service = client.createServiceClient(FreightService, ({ localName }) => freightPolicies[localName as MethodName], checkRequiredNumber);
   const observeCommit = <Response extends { commitTimestamp: bigint }>(response: Response): Response => {
     client.observeTimestamp(response.commitTimestamp);
     return response;

@@ -19,9 +19,12 @@ export interface RetryOptions {
 export interface RetryPolicy {
   /**
    * With "none", the request commits nothing, and a lost response is the error "unavailable". With "idempotent",
-   * it is repeated after an unknown outcome. With "non_idempotent", an unknown outcome ends the attempts.
+   * it is repeated after an unknown outcome, so a late copy must be harmless at any time. With "non_idempotent",
+   * an unknown outcome ends the attempts.
    */
   effect: "none" | "idempotent" | "non_idempotent";
+  /** Marks a request whose earlier attempt would block its repeat, so that it does not leave a silent node early. */
+  conflictsWithRepeat?: boolean;
   /** Selects the errors that end the attempts, and prove that no earlier attempt has committed. */
   isFinal?: (error: FencetxError) => boolean;
   /**
@@ -62,7 +65,7 @@ export async function runWithRetries<Result>(policy: RetryPolicy, options: Retry
     let failure: unknown;
     try {
       // Only the first attempt, because a slow upload may itself delay the pings, and would do so at each node.
-      const isRepeatable = policy.effect !== "non_idempotent" && attemptCount === 1 && maxAttempts > 1;
+      const isRepeatable = policy.effect !== "non_idempotent" && !policy.conflictsWithRepeat && attemptCount === 1 && maxAttempts > 1;
       return await runAttempt({ timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1), signal, isRepeatable });
     } catch (error) {
       failure = error;

@@ -8,6 +8,8 @@ import { waitForFirst } from "./signal.js";
 const checkIntervalMs = 50;
 /** A node is suspected once a ping has been unanswered for this long, beyond the round trip of its connection. */
 const suspicionTimeoutMs = 250;
+/** A request leaves a connection that has not opened in this time, if another node answers. */
+export const connectSuspicionMs = checkIntervalMs + suspicionTimeoutMs;
 const maxSubstituteCount = 3;
 
 /** WatchedRequest is a pending request. abandon is defined if its caller repeats it after a lost response. */
@@ -22,6 +24,7 @@ export class SilenceWatch {
   readonly #listSubstitutes: () => Endpoint[];
   readonly #onSuspicion: () => void;
   #isRunning = false;
+  #substituteProbe: Promise<boolean> | undefined;
 
   constructor(listSubstitutes: () => Endpoint[], onSuspicion: () => void) {
     this.#listSubstitutes = listSubstitutes;
@@ -61,8 +64,13 @@ export class SilenceWatch {
     if ((await waitForFirst(suspicionTimeoutMs + connection.roundTripMs, undefined, answer)) === "promise" || !isSilent()) {
       return false;
     }
-    const probes = this.#listSubstitutes().slice(0, maxSubstituteCount).map((endpoint) => endpoint.probeNode());
-    const hasSubstitute = await Promise.any(probes).then(() => true, () => false);
-    return hasSubstitute && isSilent();
+    return (await this.probeSubstitutes()) && isSilent();
+  }
+
+  /** probeSubstitutes reports whether another node answers. Concurrent calls share their probes. */
+  probeSubstitutes(): Promise<boolean> {
+    return (this.#substituteProbe ??= Promise.any(this.#listSubstitutes().slice(0, maxSubstituteCount).map((endpoint) => endpoint.probeNode()))
+      .then(() => true, () => false)
+      .finally(() => (this.#substituteProbe = undefined)));
   }
 }

@@ -184,7 +184,7 @@ func pinShard(a *activity.Activity, q request) ([]byte, error) {
 	shard := q.Shards[0]
 	pin.HasBase = shard.Base == baseAlways || shard.Base == baseIfChangesLost && !pin.HasChanges
 	if pin.HasBase {
-		if err := a.PinView(q.BaseToken, "", shard.Epoch, viewTimeout); err != nil {
+		if err := a.PinView(protocol.ViewID{Token: q.BaseToken}, "", shard.Epoch, viewTimeout); err != nil {
 			return nil, err
 		}
 	}

@@ -70,12 +70,13 @@ func (q request) encodeArguments() []byte {
 	protocol.PutKey(&w, q.after)
 	w.PutCount(q.maxBytes)
 	wire.PutList(&w, q.shards, func(w *wire.Writer, owner protocol.Owner) { protocol.PutGroup(w, owner.Shard) })
-	// Epochs that are absent are 0.
-	if q.epoch != 0 || slices.ContainsFunc(q.shards, func(owner protocol.Owner) bool { return owner.Epoch != 0 }) {
+	// Epochs and an attempt index that are absent are 0.
+	if q.view.AttemptIndex != 0 || q.epoch != 0 || slices.ContainsFunc(q.shards, func(owner protocol.Owner) bool { return owner.Epoch != 0 }) {
 		w.PutUint(q.epoch)
 		for _, owner := range q.shards {
 			w.PutUint(owner.Epoch)
 		}
+		w.PutUint32(q.view.AttemptIndex)
 	}
 	return w.Data
 }
@@ -90,11 +91,22 @@ func decodeRequest(arguments []byte) (request, error) {
 		for index := range q.shards {
 			q.shards[index].Epoch = r.GetUint()
 		}
+		q.view.AttemptIndex = r.GetUint32()
 	}
 	if r.Err != nil || r.HasMore() || q.action >= actionCount {
 		return request{}, txerror.New(txerror.InvalidArgument, "arguments of procedure %q are malformed", ProcedureName)
 	}
 	return q, nil
+}
+
+// GetRepeatArguments returns the arguments of RunProcedure for the attempt that follows one with arguments.
+func GetRepeatArguments(arguments []byte) []byte {
+	q, err := decodeRequest(arguments)
+	if err != nil {
+		return arguments
+	}
+	q.view.AttemptIndex++
+	return q.encodeArguments()
 }
 
 // RunProcedure executes a request in a snapshot transaction: at each of its shards, or else at the hosting shard.
@@ -108,7 +120,7 @@ func RunProcedure(a nodeapi.Activity, arguments []byte) ([]byte, error) {
 	case q.action == actionClose:
 		return nil, a.CloseView(q.view.Token)
 	case q.action == actionPinIncomplete:
-		return nil, a.PinView(q.view.Token, q.prefix, q.epoch, idleTimeout)
+		return nil, a.PinView(q.view, q.prefix, q.epoch, idleTimeout)
 	case q.action == actionPin:
 		return nil, pinCompleteView(a, q, idleTimeout)
 	case q.action == actionScanFirst:
@@ -136,7 +148,7 @@ func RunProcedure(a nodeapi.Activity, arguments []byte) ([]byte, error) {
 
 // pinCompleteView fails if the shard has an unfinished restore at the snapshot's timestamp.
 func pinCompleteView(a nodeapi.Activity, q request, timeout time.Duration) error {
-	if err := a.PinView(q.view.Token, q.prefix, q.epoch, timeout); err != nil {
+	if err := a.PinView(q.view, q.prefix, q.epoch, timeout); err != nil {
 		return err
 	}
 	stored, err := a.Access(a.GetContext(), a.GetShard(), protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})

@@ -204,14 +204,14 @@ func (a *Activity) recordLateOperation() {
 }
 
 // hasExemptChild reports that a is at the fan-out limit only with an empty subtransaction that has Request.FailsParent,
-// such as a holder of a shared handle keeps open.
+// such as a holder of a shared handle keeps open, or with the lookup of an orderedAttempt.
 func (a *Activity) hasExemptChild() bool {
 	isEmptySubtransaction := func(c *Child) bool {
 		return c.isRunning() && c.local != nil && len(c.local.children) == 0 && !c.outcome.IsReported()
 	}
 	root := a.tree.root
-	return root != nil && root.session != nil && a.runningCount == protocol.MaxRunningChildren &&
-		slices.ContainsFunc(a.children, isEmptySubtransaction)
+	return a.runningCount == protocol.MaxRunningChildren &&
+		(a.isAttemptLookupRunning() || root != nil && root.session != nil && slices.ContainsFunc(a.children, isEmptySubtransaction))
 }
 
 // claimOperationID refuses an operation that a proxy has repeated.

@@ -113,6 +113,9 @@ func (r *Runtime) startTransaction(leader *coordinator.Leader, request *protocol
 		run.startRoot(t, procedure)
 		return run
 	}
+	if request.Kind == protocol.RequestRun && request.Attempt.IsSet() {
+		procedure = t.orderAttempt(request.Attempt, procedure)
+	}
 	t.startOneShot(procedure, request, done)
 	return t
 }

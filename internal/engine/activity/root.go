@@ -46,6 +46,8 @@ type root struct {
 	hasAnnounced bool
 	// isRetry reports that the age is that of an earlier attempt.
 	isRetry bool
+	// hasAttemptLookup reports that the first child is the lookup of an orderedAttempt.
+	hasAttemptLookup bool
 	// isExtensionSuspended reports that periodTimer waits for a renewal.
 	isExtensionSuspended bool
 	// isPoll marks the snapshot of a counterPoller.

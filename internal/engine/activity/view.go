@@ -40,9 +40,10 @@ func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *
 // PinView keeps the hosting shard's records of prefix, at the timestamp of a's snapshot transaction,
 // until CloseView or until no RenewView has come for idleTimeout, which is raised to one deadline. epoch is that
 // of the ownership which the caller expects, or protocol.AnyEpoch.
-func (a *Activity) PinView(token uint64, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration) error {
+func (a *Activity) PinView(id protocol.ViewID, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration) error {
+	id.Timestamp = a.tree.age
 	return a.runPin(func(leader *shard.Leader) (*shard.Pin, *txerror.Error) {
-		return leader.BeginPin(protocol.ViewID{Token: token, Timestamp: a.tree.age}, prefix, epoch, idleTimeout, a.tree.getWriters())
+		return leader.BeginPin(id, prefix, epoch, idleTimeout, a.tree.getWriters())
 	})
 }
 

@@ -79,8 +79,9 @@ type Pin struct {
 	byteCount int
 }
 
-// BeginPin starts to build a view. It replaces a view with the same token and a lower timestamp, which
-// an earlier attempt has left. It fails unless the shard's ownership has epoch.
+// BeginPin starts to build a view. It replaces a view with the same token that an earlier attempt, or an earlier run of
+// this attempt, has left. A late copy of an earlier attempt has a higher timestamp, and fails. BeginPin also fails unless the
+// shard's ownership has epoch.
 func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, epoch uint64, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
 	if epoch != protocol.AnyEpoch {
 		if err := l.checkEpoch(epoch); err != nil {
@@ -88,8 +89,9 @@ func (l *Leader) BeginPin(id protocol.ViewID, prefix protocol.Prefix, epoch uint
 		}
 	}
 	if existing := l.findView(id.Token); existing != nil {
-		if existing.id.Timestamp > id.Timestamp {
-			return nil, txerror.New(txerror.Aborted, "shard %s has the snapshot at timestamp %d, above %d", l.getName(), existing.id.Timestamp, id.Timestamp)
+		if cmp.Or(cmp.Compare(existing.id.AttemptIndex, id.AttemptIndex), cmp.Compare(existing.id.Timestamp, id.Timestamp)) > 0 {
+			return nil, txerror.New(txerror.Aborted, "shard %s has the snapshot of attempt %d at timestamp %d, which follows attempt %d at %d",
+				l.getName(), existing.id.AttemptIndex, existing.id.Timestamp, id.AttemptIndex, id.Timestamp)
 		}
 		existing.Close()
 	}

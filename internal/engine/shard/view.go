@@ -53,7 +53,7 @@ func (l *Leader) newViewLost(id protocol.ViewID) *txerror.Error {
 // RenewView returns a finished view and restarts its idle timeout.
 func (l *Leader) RenewView(id protocol.ViewID) (*View, *txerror.Error) {
 	v := l.findView(id.Token)
-	if v == nil || v.id != id || v.getOverlay == nil {
+	if v == nil || v.id.Timestamp != id.Timestamp || v.getOverlay == nil {
 		return nil, l.newViewLost(id)
 	}
 	v.setTimer()

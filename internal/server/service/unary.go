@@ -110,6 +110,12 @@ func (s *Service) Run(ctx context.Context, call *connect.Request[rpc.RunRequest]
 	if message.Snapshot != nil {
 		setSnapshot(&request, message.Snapshot)
 	}
+	if attempt := message.Attempt; attempt != nil {
+		var err error
+		if request.Attempt, err = protocol.NewRunAttempt(attempt.RunId, attempt.UnknownCount); err != nil {
+			return nil, connecterror.Encode(err)
+		}
+	}
 	if message.IdempotencyKey != "" {
 		if err := idempotency.WrapRequest(&request, message.IdempotencyKey); err != nil {
 			return nil, connecterror.Encode(err)

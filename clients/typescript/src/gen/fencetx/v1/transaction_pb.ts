@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file fencetx/v1/transaction.proto.
  */
 export const file_fencetx_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QitQEKF0Rlc2NyaWJlQ2x1c3RlclJlc3BvbnNlEhIKCmNsdXN0ZXJfaWQYASABKAkSEQoJbm9kZV9uYW1lGAIgASgJEh8KBXNpdGVzGAMgAygLMhAuZmVuY2V0eC52MS5TaXRlEg8KB3ZlcnNpb24YBCABKA0SJgoIaW5zdGFuY2UYBSABKAsyFC5mZW5jZXR4LnYxLkluc3RhbmNlEhkKEXNoYXJkX21hcF9jaGFuZ2VzGAYgASgMIjAKCEluc3RhbmNlEg0KBW5vbmNlGAEgASgGEhUKDWNyZWF0ZWRfYXRfbXMYAiABKAMijgEKBFNpdGUSDAoEbmFtZRgBIAEoCRIfCgVub2RlcxgCIAMoCzIQLmZlbmNldHgudjEuTm9kZRITCgtzaGFyZF9jb3VudBgDIAEoDRIZChFjb29yZGluYXRvcl9jb3VudBgEIAEoDRIVCg1yZXBsaWNhX3NpdGVzGAUgAygJEhAKCGlzX2FkZGVkGAYgASgIIjwKBE5vZGUSDAoEbmFtZRgBIAEoCRILCgN1cmwYAiABKAkSGQoRbGVhZHNfY29vcmRpbmF0b3IYAyABKAgilAEKClJ1blJlcXVlc3QSEQoJcHJvY2VkdXJlGAEgASgJEhEKCWFyZ3VtZW50cxgCIAEoDBISCgp0aW1lb3V0X21zGAMgASgNEgsKA2FnZRgEIAEoAxIXCg9pZGVtcG90ZW5jeV9rZXkYBSABKAkSJgoIc25hcHNob3QYBiABKAsyFC5mZW5jZXR4LnYxLlNuYXBzaG90IjsKCFNuYXBzaG90EhUKDW1pbl90aW1lc3RhbXAYASABKAMSGAoQbWF4X3N0YWxlbmVzc19tcxgCIAEoDSIwCgtSdW5SZXNwb25zZRIOCgZyZXN1bHQYASABKAwSEQoJdGltZXN0YW1wGAIgASgDIi8KDEJlZ2luUmVxdWVzdBISCgp0aW1lb3V0X21zGAEgASgNEgsKA2FnZRgCIAEoAyJBCg1CZWdpblJlc3BvbnNlEg4KBmhhbmRsZRgBIAEoCRITCgtkZWFkbGluZV9tcxgCIAEoDRILCgNhZ2UYAyABKAMiagoRQmVnaW5DaGlsZFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhIKCnRpbWVvdXRfbXMYAiABKA0SFAoMb3BlcmF0aW9uX2lkGAMgASgGEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYBCABKAgiJAoSQmVnaW5DaGlsZFJlc3BvbnNlEg4KBmhhbmRsZRgBIAEoCSJ8CgpHZXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRISCgpmb3JfdXBkYXRlGAMgASgIEg8KB25vX3dhaXQYBCABKAgSGwoTcm9sbGJhY2tfb25fZmFpbHVyZRgFIAEoCCIvCgtHZXRSZXNwb25zZRIgCgV2YWx1ZRgBIAEoCzIRLmZlbmNldHgudjEuVmFsdWUiSAoGUmVjb3JkEhwKA2tleRgBIAEoCzIPLmZlbmNldHgudjEuS2V5EiAKBXZhbHVlGAIgASgLMhEuZmVuY2V0eC52MS5WYWx1ZSLjAQoQUmVhZFJhbmdlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSDAoEc2l0ZRgCIAEoCRIQCghhZmZpbml0eRgDIAEoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEg0KBWxpbWl0GAcgASgNEg4KBmN1cnNvchgIIAEoCRIPCgdub193YWl0GAkgASgIEiYKCHNuYXBzaG90GAogASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdBIbChNyb2xsYmFja19vbl9mYWlsdXJlGAsgASgIIlsKEVJlYWRSYW5nZVJlc3BvbnNlEiMKB3JlY29yZHMYASADKAsyEi5mZW5jZXR4LnYxLlJlY29yZBIOCgZjdXJzb3IYAiABKAkSEQoJdGltZXN0YW1wGAMgASgDIoQBChBSZWFkSW5kZXhSZXF1ZXN0Eg0KBWluZGV4GAEgASgJEgwKBHNpdGUYAiABKAkSDAoEdGVybRgDIAEoDBINCgVsaW1pdBgEIAEoDRIOCgZjdXJzb3IYBSABKAkSJgoIc25hcHNob3QYBiABKAsyFC5mZW5jZXR4LnYxLlNuYXBzaG90IlsKEVJlYWRJbmRleFJlc3BvbnNlEiMKB3JlY29yZHMYASADKAsyEi5mZW5jZXR4LnYxLlJlY29yZBIOCgZjdXJzb3IYAiABKAkSEQoJdGltZXN0YW1wGAMgASgDIqABCgpQdXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIcCgNrZXkYAiABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgDIAEoCzIRLmZlbmNldHgudjEuVmFsdWUSDwoHbm9fd2FpdBgEIAEoCBIUCgxvcGVyYXRpb25faWQYBSABKAYSGwoTcm9sbGJhY2tfb25fZmFpbHVyZRgGIAEoCCINCgtQdXRSZXNwb25zZSKBAQoNRGVsZXRlUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDwoHbm9fd2FpdBgDIAEoCBIUCgxvcGVyYXRpb25faWQYBCABKAYSGwoTcm9sbGJhY2tfb25fZmFpbHVyZRgFIAEoCCIQCg5EZWxldGVSZXNwb25zZSK+AQoKQWRkUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSDQoFZGVsdGEYAyABKAMSDQoFZmxvb3IYBCABKAMSFAoHY2VpbGluZxgFIAEoA0gAiAEBEg8KB25vX3dhaXQYBiABKAgSFAoMb3BlcmF0aW9uX2lkGAcgASgGEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYCCABKAhCCgoIX2NlaWxpbmciDQoLQWRkUmVzcG9uc2UivQEKC0NhbGxSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRIbCgJhdBgCIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgDIAEoCRIRCglhcmd1bWVudHMYBCABKAwSEgoKdGltZW91dF9tcxgFIAEoDRIUCgxsb25nX3J1bm5pbmcYBiABKAgSFAoMb3BlcmF0aW9uX2lkGAcgASgGEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYCCABKAgiHgoMQ2FsbFJlc3BvbnNlEg4KBnJlc3VsdBgBIAEoDCJ6CgtBbHRlcm5hdGl2ZRIbCgJhdBgBIAEoCzIPLmZlbmNldHgudjEuS2V5EhEKCXByb2NlZHVyZRgCIAEoCRIRCglhcmd1bWVudHMYAyABKAwSEgoKdGltZW91dF9tcxgEIAEoDRIUCgxsb25nX3J1bm5pbmcYBSABKAgihAEKEENhbGxGaXJzdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEi0KDGFsdGVybmF0aXZlcxgCIAMoCzIXLmZlbmNldHgudjEuQWx0ZXJuYXRpdmUSFAoMb3BlcmF0aW9uX2lkGAMgASgGEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYBCABKAgiQQoRQ2FsbEZpcnN0UmVzcG9uc2USEgoFaW5kZXgYASABKA1IAIgBARIOCgZyZXN1bHQYAiABKAxCCAoGX2luZGV4Ih8KDUNvbW1pdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIiMKDkNvbW1pdFJlc3BvbnNlEhEKCXRpbWVzdGFtcBgBIAEoAyIzCgxBYm9ydFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhMKC2tlZXBfcGFyZW50GAIgASgIIjUKDUFib3J0UmVzcG9uc2USJAoHb3V0Y29tZRgBIAEoDjITLmZlbmNldHgudjEuT3V0Y29tZSIjChFHZXRPdXRjb21lUmVxdWVzdBIOCgZoYW5kbGUYASABKAkiTQoSR2V0T3V0Y29tZVJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUSEQoJdGltZXN0YW1wGAIgASgDIh8KDFJlbmV3UmVxdWVzdBIPCgdoYW5kbGVzGAEgAygJImkKDVJlbmV3UmVzcG9uc2USLAoIZmFpbHVyZXMYASADKAsyGi5mZW5jZXR4LnYxLlJlbmV3YWxGYWlsdXJlEhMKC2RlYWRsaW5lX21zGAIgASgNEhUKDW9taXR0ZWRfY291bnQYAyABKA0iaAoOUmVuZXdhbEZhaWx1cmUSDgoGaGFuZGxlGAEgASgJEiQKB291dGNvbWUYAiABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUSIAoFY2F1c2UYAyABKAsyES5mZW5jZXR4LnYxLkVycm9yIjIKBUV2ZW50Eg0KBXRvcGljGAEgASgJEgsKA2tleRgCIAEoCRINCgV2YWx1ZRgDIAEoDCJyCgtFbWl0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSIAoFZXZlbnQYAiABKAsyES5mZW5jZXR4LnYxLkV2ZW50EhQKDG9wZXJhdGlvbl9pZBgDIAEoBhIbChNyb2xsYmFja19vbl9mYWlsdXJlGAQgASgIIg4KDEVtaXRSZXNwb25zZSKWAQoPUmVhZEZlZWRSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRINCgVsaW1pdBgCIAEoDRIPCgd3YWl0X21zGAMgASgNEhEKCXBhcnRpdGlvbhgEIAEoDRIXCg9wYXJ0aXRpb25fY291bnQYBSABKA0SFwoPYWZ0ZXJfdGltZXN0YW1wGAYgASgDEg4KBnRvcGljcxgHIAMoCSJZChBSZWFkRmVlZFJlc3BvbnNlEiMKB2NoYW5nZXMYASADKAsyEi5mZW5jZXR4LnYxLkNoYW5nZRIOCgZjdXJzb3IYAiABKAkSEAoIaGFzX21vcmUYAyABKAgiaAoGQ2hhbmdlEhEKCXRpbWVzdGFtcBgBIAEoAxIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIhCgZldmVudHMYAyADKAsyES5mZW5jZXR4LnYxLkV2ZW50IoQBChFSZXRlbnRpb25Dcml0ZXJpYRIMCgRydWxlGAEgASgJEioKBmJlZm9yZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEgoKcGFyYW1ldGVycxgDIAEoCRIRCglpZF9wcmVmaXgYBCABKAkSDgoGc2hhcmRzGAUgAygNIoQBChFSYWlzZUZsb29yUmVxdWVzdBIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESLQoKb2xkZXJfdGhhbhgCIAEoCzIZLmdvb2dsZS5wcm90b2J1Zi5EdXJhdGlvbhIPCgdkcnlfcnVuGAMgASgIImsKElJhaXNlRmxvb3JSZXNwb25zZRIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESDwoHY3Vyc29ycxgCIAMoCRITCgtpc19hcmNoaXZlZBgDIAEoCCJWChNMaXN0RmluaXNoZWRSZXF1ZXN0Ei8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRIOCgZjdXJzb3IYAiABKAkiMQoORmluaXNoZWRSZWNvcmQSEAoIZG9jdW1lbnQYASABKAkSDQoFdG9rZW4YAiABKAwiUwoUTGlzdEZpbmlzaGVkUmVzcG9uc2USKwoHcmVjb3JkcxgBIAMoCzIaLmZlbmNldHgudjEuRmluaXNoZWRSZWNvcmQSDgoGY3Vyc29yGAIgASgJIlYKE0ZyZWVGaW5pc2hlZFJlcXVlc3QSLwoIY3JpdGVyaWEYASABKAsyHS5mZW5jZXR4LnYxLlJldGVudGlvbkNyaXRlcmlhEg4KBnRva2VucxgCIAMoDCKQAQoURnJlZUZpbmlzaGVkUmVzcG9uc2USFQoNZGVsZXRlZF9jb3VudBgBIAEoDRIXCg90b21ic3RvbmVfY291bnQYAiABKA0SEgoKa2VwdF9jb3VudBgDIAEoDRIXCg9jaGFuZ2VkX2luZGV4ZXMYBCADKA0SGwoTdW5jb25maXJtZWRfaW5kZXhlcxgFIAMoDSp1CgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABITCg9PVVRDT01FX1VOS05PV04QARIQCgxPVVRDT01FX09QRU4QAhIVChFPVVRDT01FX0NPTU1JVFRFRBADEhMKD09VVENPTUVfQUJPUlRFRBAEMrQLChJUcmFuc2FjdGlvblNlcnZpY2USWgoPRGVzY3JpYmVDbHVzdGVyEiIuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXF1ZXN0GiMuZmVuY2V0eC52MS5EZXNjcmliZUNsdXN0ZXJSZXNwb25zZRI2CgNSdW4SFi5mZW5jZXR4LnYxLlJ1blJlcXVlc3QaFy5mZW5jZXR4LnYxLlJ1blJlc3BvbnNlEjwKBUJlZ2luEhguZmVuY2V0eC52MS5CZWdpblJlcXVlc3QaGS5mZW5jZXR4LnYxLkJlZ2luUmVzcG9uc2USSwoKQmVnaW5DaGlsZBIdLmZlbmNldHgudjEuQmVnaW5DaGlsZFJlcXVlc3QaHi5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXNwb25zZRI2CgNHZXQSFi5mZW5jZXR4LnYxLkdldFJlcXVlc3QaFy5mZW5jZXR4LnYxLkdldFJlc3BvbnNlEkgKCVJlYWRSYW5nZRIcLmZlbmNldHgudjEuUmVhZFJhbmdlUmVxdWVzdBodLmZlbmNldHgudjEuUmVhZFJhbmdlUmVzcG9uc2USSAoJUmVhZEluZGV4EhwuZmVuY2V0eC52MS5SZWFkSW5kZXhSZXF1ZXN0Gh0uZmVuY2V0eC52MS5SZWFkSW5kZXhSZXNwb25zZRI2CgNQdXQSFi5mZW5jZXR4LnYxLlB1dFJlcXVlc3QaFy5mZW5jZXR4LnYxLlB1dFJlc3BvbnNlEj8KBkRlbGV0ZRIZLmZlbmNldHgudjEuRGVsZXRlUmVxdWVzdBoaLmZlbmNldHgudjEuRGVsZXRlUmVzcG9uc2USNgoDQWRkEhYuZmVuY2V0eC52MS5BZGRSZXF1ZXN0GhcuZmVuY2V0eC52MS5BZGRSZXNwb25zZRI5CgRDYWxsEhcuZmVuY2V0eC52MS5DYWxsUmVxdWVzdBoYLmZlbmNldHgudjEuQ2FsbFJlc3BvbnNlEkgKCUNhbGxGaXJzdBIcLmZlbmNldHgudjEuQ2FsbEZpcnN0UmVxdWVzdBodLmZlbmNldHgudjEuQ2FsbEZpcnN0UmVzcG9uc2USPwoGQ29tbWl0EhkuZmVuY2V0eC52MS5Db21taXRSZXF1ZXN0GhouZmVuY2V0eC52MS5Db21taXRSZXNwb25zZRI8CgVBYm9ydBIYLmZlbmNldHgudjEuQWJvcnRSZXF1ZXN0GhkuZmVuY2V0eC52MS5BYm9ydFJlc3BvbnNlEksKCkdldE91dGNvbWUSHS5mZW5jZXR4LnYxLkdldE91dGNvbWVSZXF1ZXN0Gh4uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVzcG9uc2USPAoFUmVuZXcSGC5mZW5jZXR4LnYxLlJlbmV3UmVxdWVzdBoZLmZlbmNldHgudjEuUmVuZXdSZXNwb25zZRI5CgRFbWl0EhcuZmVuY2V0eC52MS5FbWl0UmVxdWVzdBoYLmZlbmNldHgudjEuRW1pdFJlc3BvbnNlEkUKCFJlYWRGZWVkEhsuZmVuY2V0eC52MS5SZWFkRmVlZFJlcXVlc3QaHC5mZW5jZXR4LnYxLlJlYWRGZWVkUmVzcG9uc2USSwoKUmFpc2VGbG9vchIdLmZlbmNldHgudjEuUmFpc2VGbG9vclJlcXVlc3QaHi5mZW5jZXR4LnYxLlJhaXNlRmxvb3JSZXNwb25zZRJRCgxMaXN0RmluaXNoZWQSHy5mZW5jZXR4LnYxLkxpc3RGaW5pc2hlZFJlcXVlc3QaIC5mZW5jZXR4LnYxLkxpc3RGaW5pc2hlZFJlc3BvbnNlElEKDEZyZWVGaW5pc2hlZBIfLmZlbmNldHgudjEuRnJlZUZpbmlzaGVkUmVxdWVzdBogLmZlbmNldHgudjEuRnJlZUZpbmlzaGVkUmVzcG9uc2VCMlowZ2l0aHViLmNvbS9nYWxsb3dheS1mcmVpZ2h0L2ZlbmNldHgvaW50ZXJuYWwvcnBjYgZwcm90bzM", [file_fencetx_v1_error, file_google_protobuf_duration, file_google_protobuf_timestamp]);
+  fileDesc("ChxmZW5jZXR4L3YxL3RyYW5zYWN0aW9uLnByb3RvEgpmZW5jZXR4LnYxIjMKA0tleRIMCgRzaXRlGAEgASgJEgwKBG5hbWUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkiMgoFVmFsdWUSDgoEZGF0YRgBIAEoDEgAEhEKB2NvdW50ZXIYAiABKANIAEIGCgRraW5kIhgKFkRlc2NyaWJlQ2x1c3RlclJlcXVlc3QitQEKF0Rlc2NyaWJlQ2x1c3RlclJlc3BvbnNlEhIKCmNsdXN0ZXJfaWQYASABKAkSEQoJbm9kZV9uYW1lGAIgASgJEh8KBXNpdGVzGAMgAygLMhAuZmVuY2V0eC52MS5TaXRlEg8KB3ZlcnNpb24YBCABKA0SJgoIaW5zdGFuY2UYBSABKAsyFC5mZW5jZXR4LnYxLkluc3RhbmNlEhkKEXNoYXJkX21hcF9jaGFuZ2VzGAYgASgMIjAKCEluc3RhbmNlEg0KBW5vbmNlGAEgASgGEhUKDWNyZWF0ZWRfYXRfbXMYAiABKAMijgEKBFNpdGUSDAoEbmFtZRgBIAEoCRIfCgVub2RlcxgCIAMoCzIQLmZlbmNldHgudjEuTm9kZRITCgtzaGFyZF9jb3VudBgDIAEoDRIZChFjb29yZGluYXRvcl9jb3VudBgEIAEoDRIVCg1yZXBsaWNhX3NpdGVzGAUgAygJEhAKCGlzX2FkZGVkGAYgASgIIjwKBE5vZGUSDAoEbmFtZRgBIAEoCRILCgN1cmwYAiABKAkSGQoRbGVhZHNfY29vcmRpbmF0b3IYAyABKAgivQEKClJ1blJlcXVlc3QSEQoJcHJvY2VkdXJlGAEgASgJEhEKCWFyZ3VtZW50cxgCIAEoDBISCgp0aW1lb3V0X21zGAMgASgNEgsKA2FnZRgEIAEoAxIXCg9pZGVtcG90ZW5jeV9rZXkYBSABKAkSJgoIc25hcHNob3QYBiABKAsyFC5mZW5jZXR4LnYxLlNuYXBzaG90EicKB2F0dGVtcHQYByABKAsyFi5mZW5jZXR4LnYxLlJ1bkF0dGVtcHQiMwoKUnVuQXR0ZW1wdBIOCgZydW5faWQYASABKAwSFQoNdW5rbm93bl9jb3VudBgCIAEoDSI7CghTbmFwc2hvdBIVCg1taW5fdGltZXN0YW1wGAEgASgDEhgKEG1heF9zdGFsZW5lc3NfbXMYAiABKA0iMAoLUnVuUmVzcG9uc2USDgoGcmVzdWx0GAEgASgMEhEKCXRpbWVzdGFtcBgCIAEoAyIvCgxCZWdpblJlcXVlc3QSEgoKdGltZW91dF9tcxgBIAEoDRILCgNhZ2UYAiABKAMiQQoNQmVnaW5SZXNwb25zZRIOCgZoYW5kbGUYASABKAkSEwoLZGVhZGxpbmVfbXMYAiABKA0SCwoDYWdlGAMgASgDImoKEUJlZ2luQ2hpbGRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRISCgp0aW1lb3V0X21zGAIgASgNEhQKDG9wZXJhdGlvbl9pZBgDIAEoBhIbChNyb2xsYmFja19vbl9mYWlsdXJlGAQgASgIIiQKEkJlZ2luQ2hpbGRSZXNwb25zZRIOCgZoYW5kbGUYASABKAkifAoKR2V0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSEgoKZm9yX3VwZGF0ZRgDIAEoCBIPCgdub193YWl0GAQgASgIEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYBSABKAgiLwoLR2V0UmVzcG9uc2USIAoFdmFsdWUYASABKAsyES5mZW5jZXR4LnYxLlZhbHVlIkgKBlJlY29yZBIcCgNrZXkYASABKAsyDy5mZW5jZXR4LnYxLktleRIgCgV2YWx1ZRgCIAEoCzIRLmZlbmNldHgudjEuVmFsdWUi4wEKEFJlYWRSYW5nZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEgwKBHNpdGUYAiABKAkSEAoIYWZmaW5pdHkYAyABKAkSDgoGcHJlZml4GAQgASgJEg0KBXN0YXJ0GAUgASgJEgsKA2VuZBgGIAEoCRINCgVsaW1pdBgHIAEoDRIOCgZjdXJzb3IYCCABKAkSDwoHbm9fd2FpdBgJIAEoCBImCghzbmFwc2hvdBgKIAEoCzIULmZlbmNldHgudjEuU25hcHNob3QSGwoTcm9sbGJhY2tfb25fZmFpbHVyZRgLIAEoCCJbChFSZWFkUmFuZ2VSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKEAQoQUmVhZEluZGV4UmVxdWVzdBINCgVpbmRleBgBIAEoCRIMCgRzaXRlGAIgASgJEgwKBHRlcm0YAyABKAwSDQoFbGltaXQYBCABKA0SDgoGY3Vyc29yGAUgASgJEiYKCHNuYXBzaG90GAYgASgLMhQuZmVuY2V0eC52MS5TbmFwc2hvdCJbChFSZWFkSW5kZXhSZXNwb25zZRIjCgdyZWNvcmRzGAEgAygLMhIuZmVuY2V0eC52MS5SZWNvcmQSDgoGY3Vyc29yGAIgASgJEhEKCXRpbWVzdGFtcBgDIAEoAyKgAQoKUHV0UmVxdWVzdBIOCgZoYW5kbGUYASABKAkSHAoDa2V5GAIgASgLMg8uZmVuY2V0eC52MS5LZXkSIAoFdmFsdWUYAyABKAsyES5mZW5jZXR4LnYxLlZhbHVlEg8KB25vX3dhaXQYBCABKAgSFAoMb3BlcmF0aW9uX2lkGAUgASgGEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYBiABKAgiDQoLUHV0UmVzcG9uc2UigQEKDURlbGV0ZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5Eg8KB25vX3dhaXQYAyABKAgSFAoMb3BlcmF0aW9uX2lkGAQgASgGEhsKE3JvbGxiYWNrX29uX2ZhaWx1cmUYBSABKAgiEAoORGVsZXRlUmVzcG9uc2UivgEKCkFkZFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEhwKA2tleRgCIAEoCzIPLmZlbmNldHgudjEuS2V5Eg0KBWRlbHRhGAMgASgDEg0KBWZsb29yGAQgASgDEhQKB2NlaWxpbmcYBSABKANIAIgBARIPCgdub193YWl0GAYgASgIEhQKDG9wZXJhdGlvbl9pZBgHIAEoBhIbChNyb2xsYmFja19vbl9mYWlsdXJlGAggASgIQgoKCF9jZWlsaW5nIg0KC0FkZFJlc3BvbnNlIr0BCgtDYWxsUmVxdWVzdBIOCgZoYW5kbGUYASABKAkSGwoCYXQYAiABKAsyDy5mZW5jZXR4LnYxLktleRIRCglwcm9jZWR1cmUYAyABKAkSEQoJYXJndW1lbnRzGAQgASgMEhIKCnRpbWVvdXRfbXMYBSABKA0SFAoMbG9uZ19ydW5uaW5nGAYgASgIEhQKDG9wZXJhdGlvbl9pZBgHIAEoBhIbChNyb2xsYmFja19vbl9mYWlsdXJlGAggASgIIh4KDENhbGxSZXNwb25zZRIOCgZyZXN1bHQYASABKAwiegoLQWx0ZXJuYXRpdmUSGwoCYXQYASABKAsyDy5mZW5jZXR4LnYxLktleRIRCglwcm9jZWR1cmUYAiABKAkSEQoJYXJndW1lbnRzGAMgASgMEhIKCnRpbWVvdXRfbXMYBCABKA0SFAoMbG9uZ19ydW5uaW5nGAUgASgIIoQBChBDYWxsRmlyc3RSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRItCgxhbHRlcm5hdGl2ZXMYAiADKAsyFy5mZW5jZXR4LnYxLkFsdGVybmF0aXZlEhQKDG9wZXJhdGlvbl9pZBgDIAEoBhIbChNyb2xsYmFja19vbl9mYWlsdXJlGAQgASgIIkEKEUNhbGxGaXJzdFJlc3BvbnNlEhIKBWluZGV4GAEgASgNSACIAQESDgoGcmVzdWx0GAIgASgMQggKBl9pbmRleCIfCg1Db21taXRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCSIjCg5Db21taXRSZXNwb25zZRIRCgl0aW1lc3RhbXAYASABKAMiMwoMQWJvcnRSZXF1ZXN0Eg4KBmhhbmRsZRgBIAEoCRITCgtrZWVwX3BhcmVudBgCIAEoCCI1Cg1BYm9ydFJlc3BvbnNlEiQKB291dGNvbWUYASABKA4yEy5mZW5jZXR4LnYxLk91dGNvbWUiIwoRR2V0T3V0Y29tZVJlcXVlc3QSDgoGaGFuZGxlGAEgASgJIk0KEkdldE91dGNvbWVSZXNwb25zZRIkCgdvdXRjb21lGAEgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEhEKCXRpbWVzdGFtcBgCIAEoAyIfCgxSZW5ld1JlcXVlc3QSDwoHaGFuZGxlcxgBIAMoCSJpCg1SZW5ld1Jlc3BvbnNlEiwKCGZhaWx1cmVzGAEgAygLMhouZmVuY2V0eC52MS5SZW5ld2FsRmFpbHVyZRITCgtkZWFkbGluZV9tcxgCIAEoDRIVCg1vbWl0dGVkX2NvdW50GAMgASgNImgKDlJlbmV3YWxGYWlsdXJlEg4KBmhhbmRsZRgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuZmVuY2V0eC52MS5PdXRjb21lEiAKBWNhdXNlGAMgASgLMhEuZmVuY2V0eC52MS5FcnJvciIyCgVFdmVudBINCgV0b3BpYxgBIAEoCRILCgNrZXkYAiABKAkSDQoFdmFsdWUYAyABKAwicgoLRW1pdFJlcXVlc3QSDgoGaGFuZGxlGAEgASgJEiAKBWV2ZW50GAIgASgLMhEuZmVuY2V0eC52MS5FdmVudBIUCgxvcGVyYXRpb25faWQYAyABKAYSGwoTcm9sbGJhY2tfb25fZmFpbHVyZRgEIAEoCCIOCgxFbWl0UmVzcG9uc2UilgEKD1JlYWRGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDwoHd2FpdF9tcxgDIAEoDRIRCglwYXJ0aXRpb24YBCABKA0SFwoPcGFydGl0aW9uX2NvdW50GAUgASgNEhcKD2FmdGVyX3RpbWVzdGFtcBgGIAEoAxIOCgZ0b3BpY3MYByADKAkiWQoQUmVhZEZlZWRSZXNwb25zZRIjCgdjaGFuZ2VzGAEgAygLMhIuZmVuY2V0eC52MS5DaGFuZ2USDgoGY3Vyc29yGAIgASgJEhAKCGhhc19tb3JlGAMgASgIImgKBkNoYW5nZRIRCgl0aW1lc3RhbXAYASABKAMSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASIQoGZXZlbnRzGAMgAygLMhEuZmVuY2V0eC52MS5FdmVudCKEAQoRUmV0ZW50aW9uQ3JpdGVyaWESDAoEcnVsZRgBIAEoCRIqCgZiZWZvcmUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhIKCnBhcmFtZXRlcnMYAyABKAkSEQoJaWRfcHJlZml4GAQgASgJEg4KBnNoYXJkcxgFIAMoDSKEAQoRUmFpc2VGbG9vclJlcXVlc3QSLwoIY3JpdGVyaWEYASABKAsyHS5mZW5jZXR4LnYxLlJldGVudGlvbkNyaXRlcmlhEi0KCm9sZGVyX3RoYW4YAiABKAsyGS5nb29nbGUucHJvdG9idWYuRHVyYXRpb24SDwoHZHJ5X3J1bhgDIAEoCCJrChJSYWlzZUZsb29yUmVzcG9uc2USLwoIY3JpdGVyaWEYASABKAsyHS5mZW5jZXR4LnYxLlJldGVudGlvbkNyaXRlcmlhEg8KB2N1cnNvcnMYAiADKAkSEwoLaXNfYXJjaGl2ZWQYAyABKAgiVgoTTGlzdEZpbmlzaGVkUmVxdWVzdBIvCghjcml0ZXJpYRgBIAEoCzIdLmZlbmNldHgudjEuUmV0ZW50aW9uQ3JpdGVyaWESDgoGY3Vyc29yGAIgASgJIjEKDkZpbmlzaGVkUmVjb3JkEhAKCGRvY3VtZW50GAEgASgJEg0KBXRva2VuGAIgASgMIlMKFExpc3RGaW5pc2hlZFJlc3BvbnNlEisKB3JlY29yZHMYASADKAsyGi5mZW5jZXR4LnYxLkZpbmlzaGVkUmVjb3JkEg4KBmN1cnNvchgCIAEoCSJWChNGcmVlRmluaXNoZWRSZXF1ZXN0Ei8KCGNyaXRlcmlhGAEgASgLMh0uZmVuY2V0eC52MS5SZXRlbnRpb25Dcml0ZXJpYRIOCgZ0b2tlbnMYAiADKAwikAEKFEZyZWVGaW5pc2hlZFJlc3BvbnNlEhUKDWRlbGV0ZWRfY291bnQYASABKA0SFwoPdG9tYnN0b25lX2NvdW50GAIgASgNEhIKCmtlcHRfY291bnQYAyABKA0SFwoPY2hhbmdlZF9pbmRleGVzGAQgAygNEhsKE3VuY29uZmlybWVkX2luZGV4ZXMYBSADKA0qdQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASEwoPT1VUQ09NRV9VTktOT1dOEAESEAoMT1VUQ09NRV9PUEVOEAISFQoRT1VUQ09NRV9DT01NSVRURUQQAxITCg9PVVRDT01FX0FCT1JURUQQBDK0CwoSVHJhbnNhY3Rpb25TZXJ2aWNlEloKD0Rlc2NyaWJlQ2x1c3RlchIiLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVxdWVzdBojLmZlbmNldHgudjEuRGVzY3JpYmVDbHVzdGVyUmVzcG9uc2USNgoDUnVuEhYuZmVuY2V0eC52MS5SdW5SZXF1ZXN0GhcuZmVuY2V0eC52MS5SdW5SZXNwb25zZRI8CgVCZWdpbhIYLmZlbmNldHgudjEuQmVnaW5SZXF1ZXN0GhkuZmVuY2V0eC52MS5CZWdpblJlc3BvbnNlEksKCkJlZ2luQ2hpbGQSHS5mZW5jZXR4LnYxLkJlZ2luQ2hpbGRSZXF1ZXN0Gh4uZmVuY2V0eC52MS5CZWdpbkNoaWxkUmVzcG9uc2USNgoDR2V0EhYuZmVuY2V0eC52MS5HZXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5HZXRSZXNwb25zZRJICglSZWFkUmFuZ2USHC5mZW5jZXR4LnYxLlJlYWRSYW5nZVJlcXVlc3QaHS5mZW5jZXR4LnYxLlJlYWRSYW5nZVJlc3BvbnNlEkgKCVJlYWRJbmRleBIcLmZlbmNldHgudjEuUmVhZEluZGV4UmVxdWVzdBodLmZlbmNldHgudjEuUmVhZEluZGV4UmVzcG9uc2USNgoDUHV0EhYuZmVuY2V0eC52MS5QdXRSZXF1ZXN0GhcuZmVuY2V0eC52MS5QdXRSZXNwb25zZRI/CgZEZWxldGUSGS5mZW5jZXR4LnYxLkRlbGV0ZVJlcXVlc3QaGi5mZW5jZXR4LnYxLkRlbGV0ZVJlc3BvbnNlEjYKA0FkZBIWLmZlbmNldHgudjEuQWRkUmVxdWVzdBoXLmZlbmNldHgudjEuQWRkUmVzcG9uc2USOQoEQ2FsbBIXLmZlbmNldHgudjEuQ2FsbFJlcXVlc3QaGC5mZW5jZXR4LnYxLkNhbGxSZXNwb25zZRJICglDYWxsRmlyc3QSHC5mZW5jZXR4LnYxLkNhbGxGaXJzdFJlcXVlc3QaHS5mZW5jZXR4LnYxLkNhbGxGaXJzdFJlc3BvbnNlEj8KBkNvbW1pdBIZLmZlbmNldHgudjEuQ29tbWl0UmVxdWVzdBoaLmZlbmNldHgudjEuQ29tbWl0UmVzcG9uc2USPAoFQWJvcnQSGC5mZW5jZXR4LnYxLkFib3J0UmVxdWVzdBoZLmZlbmNldHgudjEuQWJvcnRSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uZmVuY2V0eC52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmZlbmNldHgudjEuR2V0T3V0Y29tZVJlc3BvbnNlEjwKBVJlbmV3EhguZmVuY2V0eC52MS5SZW5ld1JlcXVlc3QaGS5mZW5jZXR4LnYxLlJlbmV3UmVzcG9uc2USOQoERW1pdBIXLmZlbmNldHgudjEuRW1pdFJlcXVlc3QaGC5mZW5jZXR4LnYxLkVtaXRSZXNwb25zZRJFCghSZWFkRmVlZBIbLmZlbmNldHgudjEuUmVhZEZlZWRSZXF1ZXN0GhwuZmVuY2V0eC52MS5SZWFkRmVlZFJlc3BvbnNlEksKClJhaXNlRmxvb3ISHS5mZW5jZXR4LnYxLlJhaXNlRmxvb3JSZXF1ZXN0Gh4uZmVuY2V0eC52MS5SYWlzZUZsb29yUmVzcG9uc2USUQoMTGlzdEZpbmlzaGVkEh8uZmVuY2V0eC52MS5MaXN0RmluaXNoZWRSZXF1ZXN0GiAuZmVuY2V0eC52MS5MaXN0RmluaXNoZWRSZXNwb25zZRJRCgxGcmVlRmluaXNoZWQSHy5mZW5jZXR4LnYxLkZyZWVGaW5pc2hlZFJlcXVlc3QaIC5mZW5jZXR4LnYxLkZyZWVGaW5pc2hlZFJlc3BvbnNlQjJaMGdpdGh1Yi5jb20vZ2FsbG93YXktZnJlaWdodC9mZW5jZXR4L2ludGVybmFsL3JwY2IGcHJvdG8z", [file_fencetx_v1_error, file_google_protobuf_duration, file_google_protobuf_timestamp]);
 
 /**
  * Key names a record.
@@ -296,6 +296,13 @@ export type RunRequest = Message<"fencetx.v1.RunRequest"> & {
    * @generated from field: fencetx.v1.Snapshot snapshot = 6;
    */
   snapshot?: Snapshot;
+
+  /**
+   * For a client that repeats a run without an idempotency_key after an unknown outcome.
+   *
+   * @generated from field: fencetx.v1.RunAttempt attempt = 7;
+   */
+  attempt?: RunAttempt;
 };
 
 /**
@@ -304,6 +311,34 @@ export type RunRequest = Message<"fencetx.v1.RunRequest"> & {
  */
 export const RunRequestSchema: GenMessage<RunRequest> = /*@__PURE__*/
   messageDesc(file_fencetx_v1_transaction, 7);
+
+/**
+ * RunAttempt orders the attempts of one run: once an attempt has committed, no earlier one can.
+ *
+ * @generated from message fencetx.v1.RunAttempt
+ */
+export type RunAttempt = Message<"fencetx.v1.RunAttempt"> & {
+  /**
+   * 16 random bytes, the same in each attempt.
+   *
+   * @generated from field: bytes run_id = 1;
+   */
+  runId: Uint8Array;
+
+  /**
+   * The number of earlier attempts with an unknown outcome.
+   *
+   * @generated from field: uint32 unknown_count = 2;
+   */
+  unknownCount: number;
+};
+
+/**
+ * Describes the message fencetx.v1.RunAttempt.
+ * Use `create(RunAttemptSchema)` to create a new message.
+ */
+export const RunAttemptSchema: GenMessage<RunAttempt> = /*@__PURE__*/
+  messageDesc(file_fencetx_v1_transaction, 8);
 
 /**
  * Snapshot bounds the timestamp of a read-only transaction.
@@ -329,7 +364,7 @@ export type Snapshot = Message<"fencetx.v1.Snapshot"> & {
  * Use `create(SnapshotSchema)` to create a new message.
  */
 export const SnapshotSchema: GenMessage<Snapshot> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 8);
+  messageDesc(file_fencetx_v1_transaction, 9);
 
 /**
  * @generated from message fencetx.v1.RunResponse
@@ -353,7 +388,7 @@ export type RunResponse = Message<"fencetx.v1.RunResponse"> & {
  * Use `create(RunResponseSchema)` to create a new message.
  */
 export const RunResponseSchema: GenMessage<RunResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 9);
+  messageDesc(file_fencetx_v1_transaction, 10);
 
 /**
  * @generated from message fencetx.v1.BeginRequest
@@ -379,7 +414,7 @@ export type BeginRequest = Message<"fencetx.v1.BeginRequest"> & {
  * Use `create(BeginRequestSchema)` to create a new message.
  */
 export const BeginRequestSchema: GenMessage<BeginRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 10);
+  messageDesc(file_fencetx_v1_transaction, 11);
 
 /**
  * @generated from message fencetx.v1.BeginResponse
@@ -410,7 +445,7 @@ export type BeginResponse = Message<"fencetx.v1.BeginResponse"> & {
  * Use `create(BeginResponseSchema)` to create a new message.
  */
 export const BeginResponseSchema: GenMessage<BeginResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 11);
+  messageDesc(file_fencetx_v1_transaction, 12);
 
 /**
  * @generated from message fencetx.v1.BeginChildRequest
@@ -448,7 +483,7 @@ export type BeginChildRequest = Message<"fencetx.v1.BeginChildRequest"> & {
  * Use `create(BeginChildRequestSchema)` to create a new message.
  */
 export const BeginChildRequestSchema: GenMessage<BeginChildRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 12);
+  messageDesc(file_fencetx_v1_transaction, 13);
 
 /**
  * @generated from message fencetx.v1.BeginChildResponse
@@ -465,7 +500,7 @@ export type BeginChildResponse = Message<"fencetx.v1.BeginChildResponse"> & {
  * Use `create(BeginChildResponseSchema)` to create a new message.
  */
 export const BeginChildResponseSchema: GenMessage<BeginChildResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 13);
+  messageDesc(file_fencetx_v1_transaction, 14);
 
 /**
  * @generated from message fencetx.v1.GetRequest
@@ -508,7 +543,7 @@ export type GetRequest = Message<"fencetx.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 14);
+  messageDesc(file_fencetx_v1_transaction, 15);
 
 /**
  * @generated from message fencetx.v1.GetResponse
@@ -527,7 +562,7 @@ export type GetResponse = Message<"fencetx.v1.GetResponse"> & {
  * Use `create(GetResponseSchema)` to create a new message.
  */
 export const GetResponseSchema: GenMessage<GetResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 15);
+  messageDesc(file_fencetx_v1_transaction, 16);
 
 /**
  * Record is a key with its value.
@@ -551,7 +586,7 @@ export type Record = Message<"fencetx.v1.Record"> & {
  * Use `create(RecordSchema)` to create a new message.
  */
 export const RecordSchema: GenMessage<Record> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 16);
+  messageDesc(file_fencetx_v1_transaction, 17);
 
 /**
  * @generated from message fencetx.v1.ReadRangeRequest
@@ -630,7 +665,7 @@ export type ReadRangeRequest = Message<"fencetx.v1.ReadRangeRequest"> & {
  * Use `create(ReadRangeRequestSchema)` to create a new message.
  */
 export const ReadRangeRequestSchema: GenMessage<ReadRangeRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 17);
+  messageDesc(file_fencetx_v1_transaction, 18);
 
 /**
  * @generated from message fencetx.v1.ReadRangeResponse
@@ -663,7 +698,7 @@ export type ReadRangeResponse = Message<"fencetx.v1.ReadRangeResponse"> & {
  * Use `create(ReadRangeResponseSchema)` to create a new message.
  */
 export const ReadRangeResponseSchema: GenMessage<ReadRangeResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 18);
+  messageDesc(file_fencetx_v1_transaction, 19);
 
 /**
  * @generated from message fencetx.v1.ReadIndexRequest
@@ -711,7 +746,7 @@ export type ReadIndexRequest = Message<"fencetx.v1.ReadIndexRequest"> & {
  * Use `create(ReadIndexRequestSchema)` to create a new message.
  */
 export const ReadIndexRequestSchema: GenMessage<ReadIndexRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 19);
+  messageDesc(file_fencetx_v1_transaction, 20);
 
 /**
  * @generated from message fencetx.v1.ReadIndexResponse
@@ -742,7 +777,7 @@ export type ReadIndexResponse = Message<"fencetx.v1.ReadIndexResponse"> & {
  * Use `create(ReadIndexResponseSchema)` to create a new message.
  */
 export const ReadIndexResponseSchema: GenMessage<ReadIndexResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 20);
+  messageDesc(file_fencetx_v1_transaction, 21);
 
 /**
  * @generated from message fencetx.v1.PutRequest
@@ -788,7 +823,7 @@ export type PutRequest = Message<"fencetx.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 21);
+  messageDesc(file_fencetx_v1_transaction, 22);
 
 /**
  * @generated from message fencetx.v1.PutResponse
@@ -801,7 +836,7 @@ export type PutResponse = Message<"fencetx.v1.PutResponse"> & {
  * Use `create(PutResponseSchema)` to create a new message.
  */
 export const PutResponseSchema: GenMessage<PutResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 22);
+  messageDesc(file_fencetx_v1_transaction, 23);
 
 /**
  * @generated from message fencetx.v1.DeleteRequest
@@ -842,7 +877,7 @@ export type DeleteRequest = Message<"fencetx.v1.DeleteRequest"> & {
  * Use `create(DeleteRequestSchema)` to create a new message.
  */
 export const DeleteRequestSchema: GenMessage<DeleteRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 23);
+  messageDesc(file_fencetx_v1_transaction, 24);
 
 /**
  * @generated from message fencetx.v1.DeleteResponse
@@ -855,7 +890,7 @@ export type DeleteResponse = Message<"fencetx.v1.DeleteResponse"> & {
  * Use `create(DeleteResponseSchema)` to create a new message.
  */
 export const DeleteResponseSchema: GenMessage<DeleteResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 24);
+  messageDesc(file_fencetx_v1_transaction, 25);
 
 /**
  * @generated from message fencetx.v1.AddRequest
@@ -915,7 +950,7 @@ export type AddRequest = Message<"fencetx.v1.AddRequest"> & {
  * Use `create(AddRequestSchema)` to create a new message.
  */
 export const AddRequestSchema: GenMessage<AddRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 25);
+  messageDesc(file_fencetx_v1_transaction, 26);
 
 /**
  * @generated from message fencetx.v1.AddResponse
@@ -928,7 +963,7 @@ export type AddResponse = Message<"fencetx.v1.AddResponse"> & {
  * Use `create(AddResponseSchema)` to create a new message.
  */
 export const AddResponseSchema: GenMessage<AddResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 26);
+  messageDesc(file_fencetx_v1_transaction, 27);
 
 /**
  * @generated from message fencetx.v1.CallRequest
@@ -990,7 +1025,7 @@ export type CallRequest = Message<"fencetx.v1.CallRequest"> & {
  * Use `create(CallRequestSchema)` to create a new message.
  */
 export const CallRequestSchema: GenMessage<CallRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 27);
+  messageDesc(file_fencetx_v1_transaction, 28);
 
 /**
  * @generated from message fencetx.v1.CallResponse
@@ -1007,7 +1042,7 @@ export type CallResponse = Message<"fencetx.v1.CallResponse"> & {
  * Use `create(CallResponseSchema)` to create a new message.
  */
 export const CallResponseSchema: GenMessage<CallResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 28);
+  messageDesc(file_fencetx_v1_transaction, 29);
 
 /**
  * Alternative is one call of CallFirst. Its fields are those of CallRequest, but its loss never aborts the transaction.
@@ -1046,7 +1081,7 @@ export type Alternative = Message<"fencetx.v1.Alternative"> & {
  * Use `create(AlternativeSchema)` to create a new message.
  */
 export const AlternativeSchema: GenMessage<Alternative> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 29);
+  messageDesc(file_fencetx_v1_transaction, 30);
 
 /**
  * @generated from message fencetx.v1.CallFirstRequest
@@ -1084,7 +1119,7 @@ export type CallFirstRequest = Message<"fencetx.v1.CallFirstRequest"> & {
  * Use `create(CallFirstRequestSchema)` to create a new message.
  */
 export const CallFirstRequestSchema: GenMessage<CallFirstRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 30);
+  messageDesc(file_fencetx_v1_transaction, 31);
 
 /**
  * @generated from message fencetx.v1.CallFirstResponse
@@ -1108,7 +1143,7 @@ export type CallFirstResponse = Message<"fencetx.v1.CallFirstResponse"> & {
  * Use `create(CallFirstResponseSchema)` to create a new message.
  */
 export const CallFirstResponseSchema: GenMessage<CallFirstResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 31);
+  messageDesc(file_fencetx_v1_transaction, 32);
 
 /**
  * @generated from message fencetx.v1.CommitRequest
@@ -1125,7 +1160,7 @@ export type CommitRequest = Message<"fencetx.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 32);
+  messageDesc(file_fencetx_v1_transaction, 33);
 
 /**
  * @generated from message fencetx.v1.CommitResponse
@@ -1144,7 +1179,7 @@ export type CommitResponse = Message<"fencetx.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 33);
+  messageDesc(file_fencetx_v1_transaction, 34);
 
 /**
  * @generated from message fencetx.v1.AbortRequest
@@ -1168,7 +1203,7 @@ export type AbortRequest = Message<"fencetx.v1.AbortRequest"> & {
  * Use `create(AbortRequestSchema)` to create a new message.
  */
 export const AbortRequestSchema: GenMessage<AbortRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 34);
+  messageDesc(file_fencetx_v1_transaction, 35);
 
 /**
  * @generated from message fencetx.v1.AbortResponse
@@ -1187,7 +1222,7 @@ export type AbortResponse = Message<"fencetx.v1.AbortResponse"> & {
  * Use `create(AbortResponseSchema)` to create a new message.
  */
 export const AbortResponseSchema: GenMessage<AbortResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 35);
+  messageDesc(file_fencetx_v1_transaction, 36);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeRequest
@@ -1204,7 +1239,7 @@ export type GetOutcomeRequest = Message<"fencetx.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 36);
+  messageDesc(file_fencetx_v1_transaction, 37);
 
 /**
  * @generated from message fencetx.v1.GetOutcomeResponse
@@ -1228,7 +1263,7 @@ export type GetOutcomeResponse = Message<"fencetx.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 37);
+  messageDesc(file_fencetx_v1_transaction, 38);
 
 /**
  * @generated from message fencetx.v1.RenewRequest
@@ -1245,7 +1280,7 @@ export type RenewRequest = Message<"fencetx.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 38);
+  messageDesc(file_fencetx_v1_transaction, 39);
 
 /**
  * @generated from message fencetx.v1.RenewResponse
@@ -1276,7 +1311,7 @@ export type RenewResponse = Message<"fencetx.v1.RenewResponse"> & {
  * Use `create(RenewResponseSchema)` to create a new message.
  */
 export const RenewResponseSchema: GenMessage<RenewResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 39);
+  messageDesc(file_fencetx_v1_transaction, 40);
 
 /**
  * RenewalFailure describes a handle that was not renewed.
@@ -1309,7 +1344,7 @@ export type RenewalFailure = Message<"fencetx.v1.RenewalFailure"> & {
  * Use `create(RenewalFailureSchema)` to create a new message.
  */
 export const RenewalFailureSchema: GenMessage<RenewalFailure> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 40);
+  messageDesc(file_fencetx_v1_transaction, 41);
 
 /**
  * Event is an element of the change feed.
@@ -1342,7 +1377,7 @@ export type Event = Message<"fencetx.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 41);
+  messageDesc(file_fencetx_v1_transaction, 42);
 
 /**
  * @generated from message fencetx.v1.EmitRequest
@@ -1378,7 +1413,7 @@ export type EmitRequest = Message<"fencetx.v1.EmitRequest"> & {
  * Use `create(EmitRequestSchema)` to create a new message.
  */
 export const EmitRequestSchema: GenMessage<EmitRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 42);
+  messageDesc(file_fencetx_v1_transaction, 43);
 
 /**
  * @generated from message fencetx.v1.EmitResponse
@@ -1391,7 +1426,7 @@ export type EmitResponse = Message<"fencetx.v1.EmitResponse"> & {
  * Use `create(EmitResponseSchema)` to create a new message.
  */
 export const EmitResponseSchema: GenMessage<EmitResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 43);
+  messageDesc(file_fencetx_v1_transaction, 44);
 
 /**
  * @generated from message fencetx.v1.ReadFeedRequest
@@ -1450,7 +1485,7 @@ export type ReadFeedRequest = Message<"fencetx.v1.ReadFeedRequest"> & {
  * Use `create(ReadFeedRequestSchema)` to create a new message.
  */
 export const ReadFeedRequestSchema: GenMessage<ReadFeedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 44);
+  messageDesc(file_fencetx_v1_transaction, 45);
 
 /**
  * @generated from message fencetx.v1.ReadFeedResponse
@@ -1481,7 +1516,7 @@ export type ReadFeedResponse = Message<"fencetx.v1.ReadFeedResponse"> & {
  * Use `create(ReadFeedResponseSchema)` to create a new message.
  */
 export const ReadFeedResponseSchema: GenMessage<ReadFeedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 45);
+  messageDesc(file_fencetx_v1_transaction, 46);
 
 /**
  * Change has the selected events of one committed transaction.
@@ -1512,7 +1547,7 @@ export type Change = Message<"fencetx.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 46);
+  messageDesc(file_fencetx_v1_transaction, 47);
 
 /**
  * RetentionCriteria selects the records of one run of a retention rule.
@@ -1559,7 +1594,7 @@ export type RetentionCriteria = Message<"fencetx.v1.RetentionCriteria"> & {
  * Use `create(RetentionCriteriaSchema)` to create a new message.
  */
 export const RetentionCriteriaSchema: GenMessage<RetentionCriteria> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 47);
+  messageDesc(file_fencetx_v1_transaction, 48);
 
 /**
  * @generated from message fencetx.v1.RaiseFloorRequest
@@ -1590,7 +1625,7 @@ export type RaiseFloorRequest = Message<"fencetx.v1.RaiseFloorRequest"> & {
  * Use `create(RaiseFloorRequestSchema)` to create a new message.
  */
 export const RaiseFloorRequestSchema: GenMessage<RaiseFloorRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 48);
+  messageDesc(file_fencetx_v1_transaction, 49);
 
 /**
  * @generated from message fencetx.v1.RaiseFloorResponse
@@ -1623,7 +1658,7 @@ export type RaiseFloorResponse = Message<"fencetx.v1.RaiseFloorResponse"> & {
  * Use `create(RaiseFloorResponseSchema)` to create a new message.
  */
 export const RaiseFloorResponseSchema: GenMessage<RaiseFloorResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 49);
+  messageDesc(file_fencetx_v1_transaction, 50);
 
 /**
  * @generated from message fencetx.v1.ListFinishedRequest
@@ -1645,7 +1680,7 @@ export type ListFinishedRequest = Message<"fencetx.v1.ListFinishedRequest"> & {
  * Use `create(ListFinishedRequestSchema)` to create a new message.
  */
 export const ListFinishedRequestSchema: GenMessage<ListFinishedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 50);
+  messageDesc(file_fencetx_v1_transaction, 51);
 
 /**
  * FinishedRecord is a record that FreeFinished can free.
@@ -1671,7 +1706,7 @@ export type FinishedRecord = Message<"fencetx.v1.FinishedRecord"> & {
  * Use `create(FinishedRecordSchema)` to create a new message.
  */
 export const FinishedRecordSchema: GenMessage<FinishedRecord> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 51);
+  messageDesc(file_fencetx_v1_transaction, 52);
 
 /**
  * @generated from message fencetx.v1.ListFinishedResponse
@@ -1697,7 +1732,7 @@ export type ListFinishedResponse = Message<"fencetx.v1.ListFinishedResponse"> & 
  * Use `create(ListFinishedResponseSchema)` to create a new message.
  */
 export const ListFinishedResponseSchema: GenMessage<ListFinishedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 52);
+  messageDesc(file_fencetx_v1_transaction, 53);
 
 /**
  * @generated from message fencetx.v1.FreeFinishedRequest
@@ -1721,7 +1756,7 @@ export type FreeFinishedRequest = Message<"fencetx.v1.FreeFinishedRequest"> & {
  * Use `create(FreeFinishedRequestSchema)` to create a new message.
  */
 export const FreeFinishedRequestSchema: GenMessage<FreeFinishedRequest> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 53);
+  messageDesc(file_fencetx_v1_transaction, 54);
 
 /**
  * FreeFinishedResponse counts only the records that this request has freed.
@@ -1767,7 +1802,7 @@ export type FreeFinishedResponse = Message<"fencetx.v1.FreeFinishedResponse"> & 
  * Use `create(FreeFinishedResponseSchema)` to create a new message.
  */
 export const FreeFinishedResponseSchema: GenMessage<FreeFinishedResponse> = /*@__PURE__*/
-  messageDesc(file_fencetx_v1_transaction, 54);
+  messageDesc(file_fencetx_v1_transaction, 55);
 
 /**
  * Outcome is the state of a top-level transaction.
