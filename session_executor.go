@@ -42,7 +42,8 @@ func (s *Session) sendCall(ctx context.Context, request protocol.Request) (proto
 		request.Timeout = timeout
 	}
 	response, err := s.sendOperation(ctx, request)
-	if failure := txerror.Convert(err); hasContextTimeout && failure != nil && failure.Reason == txerror.ReasonDeadlineExceeded {
+	// The cluster's deadline and the timeout of a nested call have the same reason, and a retry may cure them.
+	if failure := txerror.Convert(err); hasContextTimeout && failure != nil && failure.Reason == txerror.ReasonDeadlineExceeded && time.Until(deadline) <= 0 {
 		return response, txerror.NewTimeout(CodeCanceled, "%v", err)
 	}
 	return response, err

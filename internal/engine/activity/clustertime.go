@@ -14,6 +14,11 @@ func (r *Runtime) HandleWallClock(from ident.NodeID, answer *protocol.WallClock)
 	r.clusterTime.HandleAnswer(from, answer)
 }
 
+// ReadClusterTime is clustertime.Reader.ReadTime. The caller holds the executor's mutex.
+func (r *Runtime) ReadClusterTime(done func(walltime.Interval, *txerror.Error)) {
+	r.clusterTime.ReadTime(done)
+}
+
 // TimeReading is a reading of cluster time that an activity has started.
 type TimeReading struct {
 	activity *Activity

@@ -8,6 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -17,8 +18,6 @@ const (
 	maxReservedBytes = 64 << 20
 	// refusalRetryAfter is the retry hint of such a refusal.
 	refusalRetryAfter = 100 * time.Millisecond
-	// maxClockLead is the lead above which a position cannot have come from this cluster.
-	maxClockLead = time.Minute
 )
 
 // readerKey identifies the request that continues a reader.
@@ -30,8 +29,9 @@ type readerKey struct {
 // Merger answers the RequestReadFeed of one node's clients. It needs no state between two pages, but keeps a
 // consumer's unread changes for a short time, so that each is fetched once.
 type Merger struct {
-	env    *environment.Environment
-	submit Submit
+	env         *environment.Environment
+	submit      Submit
+	refuseStart StartCheck
 	// Each reader is in active while it has a request, and otherwise in idle and idleByKey.
 	active, idle container.List[*reader]
 	idleByKey    map[readerKey]*reader
@@ -40,9 +40,12 @@ type Merger struct {
 	reservedBytes int
 }
 
+// StartCheck reports whether it refuses a request that starts after timestamp. It then calls done, perhaps later.
+type StartCheck func(timestamp clock.Timestamp, done func(protocol.Response)) (isRefused bool)
+
 // NewMerger returns a merger that reaches the coordinators through submit.
-func NewMerger(env *environment.Environment, submit Submit) *Merger {
-	return &Merger{env: env, submit: submit, idleByKey: map[readerKey]*reader{}}
+func NewMerger(env *environment.Environment, submit Submit, refuseStart StartCheck) *Merger {
+	return &Merger{env: env, submit: submit, refuseStart: refuseStart, idleByKey: map[readerKey]*reader{}}
 }
 
 // PageRequest is a RequestReadFeed in progress.
@@ -75,6 +78,9 @@ func (m *Merger) ReadPage(arguments []byte, done func(protocol.Response)) *PageR
 	if err == nil {
 		request.start, err = m.resolveStart(&query)
 	}
+	if err == nil && query.Cursor == "" && m.refuseStart(query.After, done) {
+		return request
+	}
 	if err == nil {
 		request.reader, err = m.acquireReader(&query.Filter, request.start)
 	}
@@ -96,9 +102,6 @@ func (m *Merger) resolveStart(query *changefeed.Query) (start changefeed.Positio
 	}
 	if query.Cursor != "" {
 		return changefeed.ParseCursor(env.Instance, &query.Filter, query.Cursor)
-	}
-	if now := env.Clock.GetNow(); query.After > now.Add(maxClockLead) {
-		return start, txerror.New(txerror.InvalidArgument, "start timestamp %d is ahead of the cluster's clock %d", query.After, now)
 	}
 	return changefeed.GetPositionAfter(query.After), nil
 }

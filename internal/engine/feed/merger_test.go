@@ -30,7 +30,7 @@ func answerFetch(_ ident.GroupID, request *protocol.Request, done func(protocol.
 func newTestMerger(t *testing.T, submit Submit) *Merger {
 	node := environmenttest.NewNode(t, 1, 1)
 	node.Instance = 1
-	return NewMerger(&node.Environment, submit)
+	return NewMerger(&node.Environment, submit, func(clock.Timestamp, func(protocol.Response)) bool { return false })
 }
 
 // Each page comes from another merger, which has only the cursor.

@@ -29,8 +29,6 @@ import (
 const (
 	// maxClockWait is how long a snapshot waits for the clock to pass its MinTimestamp.
 	maxClockWait = time.Second
-	// maxClockLead is the lead above which a MinTimestamp cannot have come from this cluster.
-	maxClockLead = time.Minute
 	// maxRenewHandles bounds the handles of one request.
 	maxRenewHandles = 1 << 18
 )
@@ -65,7 +63,7 @@ type Gateway struct {
 func New(env *environment.Environment, runtime *activity.Runtime) *Gateway {
 	g := &Gateway{env: env, runtime: runtime, nextID: env.Random.Uint64(), queries: newCommitQueries(env), margins: map[string]*margin{},
 		outbound: map[uint64]*forward{}, inbound: map[inboundID]activity.Ticket{}}
-	g.feed = feed.NewMerger(env, g.submitFeedRequest)
+	g.feed = feed.NewMerger(env, g.submitFeedRequest, g.refuseFeedStart)
 	return g
 }
 
@@ -289,11 +287,7 @@ func (w *clockWait) HandleTimer() {
 		w.done(protocol.Response{Err: txerror.New(txerror.Unavailable, "node %s has not recovered since its start", g.env.Topology.GetNode(g.env.Self).Name)})
 		return
 	}
-	now, code := g.env.Clock.GetNow(), txerror.Unavailable
-	if w.request.MinTimestamp > now.Add(maxClockLead) {
-		code = txerror.InvalidArgument
-	}
-	w.done(protocol.Response{Err: txerror.New(code, "the node's clock %d has not reached the minimum timestamp %d", now, w.request.MinTimestamp)})
+	g.refuseTimestamp(w.request.MinTimestamp, w.done)
 }
 
 func (w *clockWait) Cancel() {

@@ -1,0 +1,36 @@
+# The client's own repeat overwrote a later acknowledged write
+
+**Found by** the model-labelled tester of the application layer.
+
+**Symptom.** The bytes from a Go client to its node were delayed by 600 ms. One goroutine ran `set x="first"` and then `set x="second"`, both `WithIdempotent`.
+Both succeeded, and 300 ms later `x` was `"first"` for good, in 10 of 10 rounds. The TypeScript option `idempotent` had the same fault.
+
+**Cause.** After 300 ms of silence the client repeats the request at another node. Its cancellation queues behind the first copy, so that copy still commits.
+"A second commit is harmless" holds for an overwrite only if the commit comes before the caller's next write.
+
+**Options.**
+
+| Option | Why not, or its cost |
+| --- | --- |
+| Leave a node early only with a key | It moves the delay that triggers the loss from 300 ms to the 2 s of `FailureTimeout`. The required result is "at any delay". |
+| Give every such run a generated idempotency key | It stores a record and the output for every run, for ever unless keys are pruned. The procedure would no longer be the root, so `RecordError` and the depth limit would change. |
+| Run it as `Begin`, `Call`, `Commit` | Three round trips, the right to begin a transaction, and no `RecordError`. |
+| A commit deadline in each attempt, which the repeat outwaits | The deadline must cover the longest run, by default 30 s, and so would the wait. |
+| A ticket from one coordinator's term, which the repeat revokes | No stored record, but it pins the run to a coordinator, against offloading, and adds state and a message to the coordinator. |
+| **A counter that each attempt reads and only a repeat writes** | Chosen. Serializability is the whole proof, and a run without a fault stores nothing. |
+
+None of the rejected options was built; the table is by argument.
+
+**Fix.** Rule N17. The first attempt reads the counter in parallel with the procedure, and a repeat locks and writes it first, so a first attempt that still runs ends before its repeat starts.
+A final answer from `RecordError` cancels the root's children, including that read, so the read is then repeated. The read does not count towards the limit on unfinished children.
+`RunTransaction` and `runTransaction` need no counter: after a commit with an unknown outcome, they ask the coordinator until that attempt is decided.
+
+**Cost.** One more shard in each idempotent run without a key. It is placed by hash, so a run within one site now takes up to one wide-area round trip; a run across sites hides it.
+Until an attempt has had an unknown outcome, each one draws a new ID, so an unavailable shard costs a retry and not the run. Each repeated run leaves a counter of about 60 bytes that nothing frees.
+Freight does not pay: its request IDs make a late copy harmless, and `GetBooking` now repeats by freight's own loop.
+
+**What remains.** A restore's requests have no counter, because its shards accept no other write. An application's own service with the TypeScript policy `idempotent`, and `WithCallerRepeat`, need a request ID; their comments say so.
+A TypeScript `hold` that is repeated after `failureTimeoutMs` can leave a late copy, which takes locks for one deadline, or rejects the booking ID if the hold has been aborted and the stock has gone meanwhile.
+
+**Tests.** `TestLateCopyOfRun`, with the mutant `late-copy-ignores-repeat`, and `TestLateCopyOfRepeat` in `test/library/session`; `TestRepeatOfTransactionWaitsForDecision`;
+and "a late copy of an idempotent run does not follow its repeat" in the TypeScript client.
