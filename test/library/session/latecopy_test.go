@@ -141,14 +141,14 @@ func testLateCopyOfRun(t *testing.T) {
 	})
 	virtualtest.RunStep(t, "still runs", func(t *testing.T) {
 		first, second, _ := fixture.NewKeys(t)
-		p := startProxy(t, cluster.GetURL(0))
-		client := dialCluster(ctx, t, fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, DisableDiscovery: true})
-		p.isMuted.Store(true)
+		client, p := dialRetainingProxy(ctx, t, cluster)
 		var isRepeat atomic.Bool
 		fixture.RequireNoError(t, fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
 			if isRepeat.Swap(true) {
 				return tx.PutCounter(ctx, second, 1)
 			}
+			// The node then seems silent, and receives no cancellation.
+			p.retainRequests()
 			time.Sleep(time.Second)
 			return tx.PutCounter(ctx, first, 1)
 		}, fencetx.WithIdempotent()))
