@@ -182,11 +182,15 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`recover` ignored terms, and deleted the replica with the commits](bug-08-recover-ignores-terms.md)
 - [A lost descriptor or topology made a node discard intact replicas](bug-09-damaged-descriptor-deletes-replica.md)
 - [A recovered group accepted its next loss by itself](bug-10-sole-voter-accepts-own-loss.md)
+- [The client's own repeat overwrote a later acknowledged write](bug-102-late-copy-of-a-repeated-run.md)
+- [Errors that a retry would cure were called final](bug-109-curable-errors-called-final.md)
 - [One old disk from just after `recover` served alone](bug-11-old-sole-voter.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
+- [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
+- [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
 - [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
 - [`identity.json.tmp` alone makes a node delete its log and store](bug-17-pending-identity-deletes-data.md)
 - [A stale mirror replaces the intact manifest](bug-18-stale-mirror-replaces-manifest.md)
