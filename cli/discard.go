@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/durablefile"
 )
@@ -20,20 +22,21 @@ func newDiscardCommand() *cobra.Command {
 		Use:   "discard",
 		Short: "Delete the data that a forced recovery has left on a node",
 		Long: "Delete the set-aside replicas of the node at --url. If a forced recovery has continued without that node, also\n" +
-			"empty its data directory, after which it rejoins. The data may be an only copy, so run export-replicas first.\n" +
-			"With --gaps, delete the gaps of all shards instead, which export-gaps saves.",
+			"empty its data directory, after which it rejoins. The data may be an only copy, so the command refuses\n" +
+			"what no complete export-replicas has saved. With --gaps, delete the gaps of all shards instead, which export-gaps saves.",
 		Args: cobra.NoArgs,
 	}
 	remote := AddRemoteFlags(command, adminTimeout)
 	acceptsLoss := command.Flags().Bool("accept-loss", false, "delete the data; without this flag the command only lists it")
+	waivesExport := command.Flags().Bool("without-export", false, "with --accept-loss, also delete data that no complete export has")
 	selectsGaps := command.Flags().Bool("gaps", false, "select the gaps of the whole cluster instead of the node's replicas")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
 		if *selectsGaps {
-			return discardGaps(ctx, command, remote.newAdminClient(), *acceptsLoss)
+			return discardGaps(ctx, command, remote.newAdminClient(), &adminv1.DiscardGapsRequest{AcceptLoss: *acceptsLoss, WithoutExport: *waivesExport})
 		}
-		response, err := remote.newAdminClient().Discard(ctx, &adminv1.DiscardRequest{AcceptLoss: *acceptsLoss})
+		response, err := remote.newAdminClient().Discard(ctx, &adminv1.DiscardRequest{AcceptLoss: *acceptsLoss, WithoutExport: *waivesExport})
 		if err != nil {
 			return err
 		}
@@ -65,17 +68,16 @@ func newExportReplicasCommand() *cobra.Command {
 		Use:   "export-replicas FILE",
 		Short: "Save the data that discard would delete, as JSON Lines",
 		Long: "Write the records, intents and retained commit decisions of the set-aside replicas of the node at --url to the\n" +
-			"new file FILE. On a frozen or stopped node it also writes those of the other replicas.",
+			"new file FILE. On a frozen or stopped node it also writes those of the other replicas.\n" +
+			"If any part is unreadable, the command fails, and FILE.partial has the rest.",
 		Args: cobra.ExactArgs(1),
 	}
 	remote := AddRemoteFlags(command, 0)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
-		path := arguments[0]
-		counts, err := writeExport(path, func(visit func(*adminv1.ExportedItem) error) error {
-			return remote.newAdminClient().ExportReplicas(ctx, visit)
-		})
+		path, client := arguments[0], remote.newAdminClient()
+		counts, err := writeExport(ctx, client, path, client.ExportReplicas)
 		if err != nil {
 			return err
 		}
@@ -85,17 +87,22 @@ func newExportReplicasCommand() *cobra.Command {
 	return command
 }
 
-// writeExport writes the items of export to the new file path, and returns their counts by the plural of their kind.
-func writeExport(path string, export func(visit func(*adminv1.ExportedItem) error) error) (map[string]int, error) {
+// exportFunc passes the items of an export to visit.
+type exportFunc func(ctx context.Context, visit func(*adminv1.ExportedItem) error) (receipts []uint64, _ error)
+
+// writeExport writes the items of export to the new file path, and confirms a complete one to the node of client. It
+// returns the counts of the items by the plural of their kind.
+func writeExport(ctx context.Context, client *admin.Client, path string, export exportFunc) (map[string]int, error) {
 	partialPath := path + ".partial"
 	if _, err := os.Lstat(path); err == nil {
 		return nil, WithExitCode(fmt.Errorf("%s already exists", path), ExitUsage)
 	}
 	counts := map[string]int{}
+	var receipts []uint64
 	var exportErr error
 	err := durablefile.Replace(path, 0o600, func(file io.Writer) error {
 		output := bufio.NewWriter(file)
-		exportErr = export(func(item *adminv1.ExportedItem) error {
+		receipts, exportErr = export(ctx, func(item *adminv1.ExportedItem) error {
 			counts[item.Kind+"s"]++
 			line, err := protojson.Marshal(item)
 			_, writeErr := output.Write(append(line, '\n'))
@@ -111,6 +118,11 @@ func writeExport(path string, export func(visit func(*adminv1.ExportedItem) erro
 	}
 	if exportErr != nil {
 		return nil, errors.Join(fmt.Errorf("%w; %s has what was read", exportErr, partialPath), os.Rename(path, partialPath))
+	}
+	if len(receipts) > 0 {
+		if err := client.ConfirmExport(ctx, receipts); err != nil {
+			return nil, fmt.Errorf("%s is complete, but discard needs another export, because the node has not learned that: %w", path, err)
+		}
 	}
 	return counts, nil
 }

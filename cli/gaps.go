@@ -23,8 +23,9 @@ func newExportGapsCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := remote.NewContext(command)
 		defer cancel()
-		counts, err := writeExport(arguments[0], func(visit func(*adminv1.ExportedItem) error) error {
-			return remote.newAdminClient().ExportGaps(ctx, nil, visit)
+		client := remote.newAdminClient()
+		counts, err := writeExport(ctx, client, arguments[0], func(ctx context.Context, visit func(*adminv1.ExportedItem) error) ([]uint64, error) {
+			return client.ExportGaps(ctx, nil, visit)
 		})
 		if err != nil {
 			return err
@@ -35,14 +36,14 @@ func newExportGapsCommand() *cobra.Command {
 	return command
 }
 
-func discardGaps(ctx context.Context, command *cobra.Command, client *admin.Client, acceptsLoss bool) error {
-	response, err := client.DiscardGaps(ctx, &adminv1.DiscardGapsRequest{AcceptLoss: acceptsLoss})
+func discardGaps(ctx context.Context, command *cobra.Command, client *admin.Client, request *adminv1.DiscardGapsRequest) error {
+	response, err := client.DiscardGaps(ctx, request)
 	switch {
 	case err != nil:
 		return err
 	case len(response.Gaps) == 0:
 		return PrintResult(command, response, "The cluster has no gaps.")
-	case acceptsLoss:
+	case request.AcceptLoss:
 		return PrintResult(command, response, fmt.Sprintf("Discarded %d gaps.", len(response.Gaps)))
 	}
 	err = PrintResult(command, response, fmt.Sprintf("To discard: %d gaps.", len(response.Gaps)))

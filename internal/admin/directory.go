@@ -17,7 +17,7 @@ func (c *Client) Discard(ctx context.Context, request *adminv1.DiscardRequest) (
 }
 
 // ExportReplicas passes to visit the contents of the replicas that Discard would delete.
-func (c *Client) ExportReplicas(ctx context.Context, visit func(*adminv1.ExportedItem) error) error {
+func (c *Client) ExportReplicas(ctx context.Context, visit func(*adminv1.ExportedItem) error) (receipts []uint64, _ error) {
 	return receiveItems(ctx, c, c.directory.ExportReplicas, &adminv1.ExportReplicasRequest{}, visit)
 }
 
@@ -27,36 +27,44 @@ func (c *Client) DiscardGaps(ctx context.Context, request *adminv1.DiscardGapsRe
 }
 
 // ExportGaps passes to visit what DiscardGaps would delete. A nil target selects all shards.
-func (c *Client) ExportGaps(ctx context.Context, target *adminv1.ShardTarget, visit func(*adminv1.ExportedItem) error) error {
+func (c *Client) ExportGaps(ctx context.Context, target *adminv1.ShardTarget, visit func(*adminv1.ExportedItem) error) (receipts []uint64, _ error) {
 	return receiveItems(ctx, c, c.directory.ExportGaps, &adminv1.ExportGapsRequest{ShardTarget: target}, visit)
+}
+
+// ConfirmExport allows the discard of what the export with receipts has. The caller must have stored that durably.
+func (c *Client) ConfirmExport(ctx context.Context, receipts []uint64) error {
+	_, err := callMethod(ctx, c, c.directory.ConfirmExport, &adminv1.ConfirmExportRequest{Receipts: receipts})
+	return err
 }
 
 // exportResponse is a pointer to one message of an export.
 type exportResponse[Response any] interface {
 	*Response
 	GetItems() []*adminv1.ExportedItem
+	GetReceipts() []uint64
 }
 
 func receiveItems[Request, Response any, Pointer exportResponse[Response]](ctx context.Context, c *Client,
 	method func(context.Context, *connect.Request[Request]) (*connect.ServerStreamForClient[Response], error),
-	request *Request, visit func(*adminv1.ExportedItem) error) error {
+	request *Request, visit func(*adminv1.ExportedItem) error) (receipts []uint64, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := method(ctx, connect.NewRequest(request))
 	if err != nil {
-		return c.convertError(err)
+		return nil, c.convertError(err)
 	}
 	for stream.Receive() {
+		receipts = append(receipts, Pointer(stream.Msg()).GetReceipts()...)
 		for _, item := range Pointer(stream.Msg()).GetItems() {
 			if err := visit(item); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
 	if err := errors.Join(stream.Err(), stream.Close()); err != nil {
-		return c.convertError(err)
+		return nil, c.convertError(err)
 	}
-	return nil
+	return receipts, nil
 }
 
 // AddDirectoryProblems makes status unhealthy for each problem of directory, and lists it once.

@@ -15,6 +15,8 @@ import (
 // until the replica has copied the entries in between.
 type detachedLog struct {
 	entrylog.Log
+	// earlierRuns has the entries between two losses, oldest first. Only an export uses them.
+	earlierRuns []entrylog.Log
 	// firstPosition and lastPosition are those of its records.
 	firstPosition, lastPosition storage.Position
 }
@@ -25,13 +27,23 @@ func (g *group) followsLostRecords(previous entrylog.ID) bool {
 }
 
 func (g *group) replayDetached(position storage.Position, previous entrylog.ID, entries []*raftpb.Entry) {
-	if g.detached == nil || !g.detached.ContainsEntry(previous) {
+	if d := g.detached; d == nil {
 		g.detached = &detachedLog{Log: entrylog.Log{Base: previous}, firstPosition: position}
+	} else if !d.ContainsEntry(previous) {
+		d.earlierRuns, d.Log = append(d.earlierRuns, d.Log), entrylog.Log{Base: previous}
 	}
 	if len(entries) > 0 {
 		g.detached.AppendEntries(entries, position)
 	}
 	g.detached.lastPosition = position
+}
+
+// listLogRuns returns the log and each later run of consecutive entries.
+func (g *group) listLogRuns() []entrylog.Log {
+	if g.detached == nil {
+		return []entrylog.Log{g.log}
+	}
+	return slices.Concat([]entrylog.Log{g.log}, g.detached.earlierRuns, []entrylog.Log{g.detached.Log})
 }
 
 // checkReplayedLogs compares the replayed logs with the checkpoints.

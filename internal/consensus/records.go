@@ -125,13 +125,17 @@ func (r *sectionReader) Get(key []byte) ([]byte, error) {
 	return value, err
 }
 
-// NewIterator implements Records.
-func (r *sectionReader) NewIterator(keyRange storage.KeyRange) (storage.Iterator, error) {
+func (r *sectionReader) getAbsoluteRange(keyRange storage.KeyRange) storage.KeyRange {
 	absolute := storage.KeyRange{Lower: slices.Concat(r.section.Lower, keyRange.Lower), Upper: r.section.Upper}
 	if keyRange.Upper != nil {
 		absolute.Upper = slices.Concat(r.section.Lower, keyRange.Upper)
 	}
-	iterator, err := r.group.host.config.Store.NewIterator(absolute)
+	return absolute
+}
+
+// NewIterator implements Records.
+func (r *sectionReader) NewIterator(keyRange storage.KeyRange) (storage.Iterator, error) {
+	iterator, err := r.group.host.config.Store.NewIterator(r.getAbsoluteRange(keyRange))
 	if err != nil {
 		r.group.recordReadError(err)
 		return nil, err

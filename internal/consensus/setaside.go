@@ -97,12 +97,9 @@ func (g *group) newReplicaCopy() *replicaCopy {
 	store, last := g.host.config.Store, g.log.GetLastID()
 	c := &replicaCopy{finished: make(chan struct{})}
 	c.replica = storage.SetAsideReplica{Group: g.id, Term: last.Term, Index: last.Index}
-	readable := storage.DamageList{{KeyRange: GetKeyRange(g.id)}}
-	for _, damaged := range store.GetIntegrity().Damage {
-		readable = readable.SubtractRanges(damaged.KeyRange)
-	}
-	for _, part := range readable {
-		iterator, err := store.NewIterator(part.KeyRange)
+	damage := g.host.markDamagedCheckpoints()
+	for _, part := range damage.ListIntactRanges(GetKeyRange(g.id)) {
+		iterator, err := store.NewIterator(part)
 		if err != nil {
 			c.err = err
 			return c
@@ -111,9 +108,8 @@ func (g *group) newReplicaCopy() *replicaCopy {
 	}
 	records := &recordCollector{}
 	encoder := sharedLog{log: records}
-	encoder.appendRecord(g, g.log.Base, g.log.Entries)
-	if g.detached != nil {
-		encoder.appendRecord(g, g.detached.Base, g.detached.Entries)
+	for _, run := range g.listLogRuns() {
+		encoder.appendRecord(g, run.Base, run.Entries)
 	}
 	c.finalWrites = append(records.writes, g.directoryEntry.EncodeWrite())
 	return c
@@ -179,37 +175,4 @@ func getSetAsideLogKey(number int) []byte {
 func (c *recordCollector) Append(parts ...[]byte) storage.Position {
 	c.writes = append(c.writes, storage.Write{Key: getSetAsideLogKey(len(c.writes)), Value: slices.Concat(parts...)})
 	return storage.Position(len(c.writes))
-}
-
-// OpenSetAsideLog returns the read-only log in the store of a set-aside replica. It omits entries that follow lost ones.
-func OpenSetAsideLog(store storage.Store) storage.Log { return setAsideLog{store: store} }
-
-type setAsideLog struct {
-	storage.ReadOnlyLog
-	store storage.Store
-}
-
-func (l setAsideLog) Replay(visit func(storage.Position, []byte) error) error {
-	record, err := l.store.Get(getSetAsideLogKey(0))
-	if err != nil {
-		return err
-	}
-	return visit(1, record)
-}
-
-func (setAsideLog) GetDamage() storage.LogDamage { return storage.LogDamage{} }
-
-func (setAsideLog) GetDurable() (storage.Position, error) { return 1, nil }
-
-// ApplyWholeLogs applies every stored entry, because a replica may not have learned that one was committed.
-// It is only for a Host on read-only storage that exchanges no message.
-func (h *Host) ApplyWholeLogs() error {
-	for _, g := range h.groups {
-		g.commitIndex = g.log.GetLastIndex()
-		for previous := g.commitIndex; previous != g.appliedIndex; {
-			previous = g.appliedIndex
-			g.applyCommitted()
-		}
-	}
-	return h.err
 }

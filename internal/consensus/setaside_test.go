@@ -52,14 +52,16 @@ func (c *testCluster) requireSetAside(expectedCount int) {
 	c.runFor(5 * time.Second)
 	requireEqual(c.t, "count of copies", len(disk.ListSetAside()), 1)
 	store, machine := disk.ListSetAside()[0].Store, &testMachine{t: c.t, history: c.histories[0]}
+	log, err := OpenSetAsideLog(store)
+	requireEqual(c.t, "error of OpenSetAsideLog", err, nil)
 	host, err := NewHost(Config{
 		Self: 3, Groups: []GroupConfig{{ID: 1, Descriptor: *c.getDescriptor(3)}}, SetAside: memdisk.New(),
-		Log: OpenSetAsideLog(store), Store: storage.ReadOnlyStore{Store: store}, Random: rand.New(rand.NewPCG(1, 1)),
+		Log: log, Store: storage.ReadOnlyStore{Store: store}, Random: rand.New(rand.NewPCG(1, 1)),
 		OpenMachine:  func(ident.GroupID) (Machine, func() error) { return machine, nil },
 		CloseMachine: func(ident.GroupID) {},
 	})
 	requireEqual(c.t, "error of NewHost", err, nil)
-	requireEqual(c.t, "error of ApplyWholeLogs", host.ApplyWholeLogs(), nil)
+	requireEqual(c.t, "error of ApplyWholeLog", host.ApplyWholeLog(1, func() {}), nil)
 	requireEqual(c.t, "proposals in the copy", machine.appliedCount, expectedCount)
 	machine.verifyRecords()
 }

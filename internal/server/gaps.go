@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,13 +34,27 @@ type gapLeader struct {
 	client *admin.Client
 	target *adminv1.ShardTarget
 	gaps   []*adminv1.Gap
+	// isExported reports that some node has the receipt of gaps.
+	isExported bool
+}
+
+// getGapReceipt names all the gaps of one shard.
+func (s *Server) getGapReceipt(gaps []*adminv1.Gap) uint64 {
+	fields := []any{s.lifecycle.GetState().Generation}
+	for _, g := range gaps {
+		fields = append(fields, g.Shard, g.Coordinator, g.FromTimestamp, g.ToTimestamp, strings.Join(g.Causes, ","), g.IntentCount, g.OmittedIntentCount)
+	}
+	return computeReceipt(fields...)
 }
 
 // findGapLeaders fails unless the leader of every shard has a complete report.
 func (s *Server) findGapLeaders(ctx context.Context) (leaders []gapLeader, err error) {
 	status, layout := s.GetClusterStatus(ctx), s.GetTopology()
-	checkedBy := map[string]*adminv1.NodeStatus{}
+	checkedBy, isExported := map[string]*adminv1.NodeStatus{}, map[uint64]bool{}
 	for _, node := range status.Nodes {
+		for _, receipt := range node.Directory.GetExportReceipts() {
+			isExported[receipt] = true
+		}
 		for _, name := range node.Directory.GetCheckedShards() {
 			if checkedBy[name] != nil {
 				return nil, newGapError("shard %s is changing its leader", name)
@@ -62,7 +77,7 @@ func (s *Server) findGapLeaders(ctx context.Context) (leaders []gapLeader, err e
 			return nil, newGapError("find the leader of shard %s: %w", name, err)
 		}
 		target := &adminv1.ShardTarget{Target: &adminv1.Target{ClusterId: node.ClusterId, Node: node.Name}, Shard: name}
-		leaders = append(leaders, gapLeader{client: s.newAdminClient(member.ID), target: target, gaps: gaps})
+		leaders = append(leaders, gapLeader{client: s.newAdminClient(member.ID), target: target, gaps: gaps, isExported: isExported[s.getGapReceipt(gaps)]})
 	}
 	return leaders, nil
 }
@@ -94,10 +109,24 @@ func (d *directoryService) ExportGaps(ctx context.Context, request *connect.Requ
 		return d.server.exportShardGaps(target, sendItem)
 	}
 	leaders, err := d.server.findGapLeaders(ctx)
-	for index := 0; index < len(leaders) && err == nil; index++ {
-		err = leaders[index].client.ExportGaps(ctx, leaders[index].target, sendItem)
+	if err != nil {
+		return err
 	}
-	return err
+	last := &adminv1.ExportGapsResponse{}
+	for _, leader := range leaders {
+		var gaps []*adminv1.Gap
+		_, err := leader.client.ExportGaps(ctx, leader.target, func(item *adminv1.ExportedItem) error {
+			if item.Gap != nil {
+				gaps = append(gaps, item.Gap)
+			}
+			return sendItem(item)
+		})
+		if err != nil {
+			return err
+		}
+		last.Receipts = append(last.Receipts, d.server.getGapReceipt(gaps))
+	}
+	return stream.Send(last)
 }
 
 func (s *Server) exportShardGaps(target *adminv1.ShardTarget, sendItem func(*adminv1.ExportedItem) error) error {
@@ -118,15 +147,21 @@ func (s *Server) exportShardGaps(target *adminv1.ShardTarget, sendItem func(*adm
 func (d *directoryService) DiscardGaps(ctx context.Context,
 	request *connect.Request[adminv1.DiscardGapsRequest]) (*connect.Response[adminv1.DiscardGapsResponse], error) {
 	response := &adminv1.DiscardGapsResponse{}
-	if target := request.Msg.ShardTarget; target != nil {
+	if request.Msg.ShardTarget != nil {
 		if !request.Msg.AcceptLoss {
 			return nil, newArgumentError("shard_target requires accept_loss")
 		}
-		return connect.NewResponse(response), d.server.discardShardGaps(ctx, target)
+		return connect.NewResponse(response), d.server.discardShardGaps(ctx, request.Msg)
 	}
 	leaders, err := d.server.findGapLeaders(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for _, leader := range leaders {
+		if request.Msg.AcceptLoss && !request.Msg.WithoutExport && !leader.isExported {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("nothing was deleted, because no running node knows of a complete "+
+				"export with the gaps of %s; run export-gaps, or add --without-export to give them up", leader.target.Shard))
+		}
 	}
 	var discards errgroup.Group
 	discards.SetLimit(maxConcurrentGapDiscards)
@@ -134,7 +169,9 @@ func (d *directoryService) DiscardGaps(ctx context.Context,
 		response.Gaps = append(response.Gaps, leader.gaps...)
 		if request.Msg.AcceptLoss {
 			discards.Go(func() error {
-				shardRequest := &adminv1.DiscardGapsRequest{AcceptLoss: true, ShardTarget: leader.target}
+				shardRequest := &adminv1.DiscardGapsRequest{
+					AcceptLoss: true, ShardTarget: leader.target, WithoutExport: request.Msg.WithoutExport, Receipt: d.server.getGapReceipt(leader.gaps),
+				}
 				_, err := leader.client.DiscardGaps(ctx, shardRequest)
 				return err
 			})
@@ -144,10 +181,14 @@ func (d *directoryService) DiscardGaps(ctx context.Context,
 }
 
 // discardShardGaps returns once the removal is committed.
-func (s *Server) discardShardGaps(ctx context.Context, target *adminv1.ShardTarget) error {
+func (s *Server) discardShardGaps(ctx context.Context, request *adminv1.DiscardGapsRequest) error {
+	target := request.ShardTarget
 	report, err := s.getGapReport(target, true)
 	if err != nil {
 		return err
+	}
+	if !request.WithoutExport && request.Receipt != s.getGapReceipt(replicastatus.ConvertGaps(s.GetTopology(), report)) {
+		return newGapError("the gaps of shard %s have changed during the command", target.Shard)
 	}
 	s.logger.Warn("an operator discards gaps", "shard", target.Shard, "gap_count", len(report.Gaps))
 	s.getEngine().DiscardGaps(report.Shard)

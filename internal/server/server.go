@@ -77,8 +77,9 @@ type Server struct {
 	// engineConfig has the fields that all runs share.
 	engineConfig engine.Config
 	// storageMutex orders the restarts of the engine with other uses of the directory's log and store.
-	storageMutex sync.Mutex
-	reportCache  recovery.ReportCache
+	storageMutex   sync.Mutex
+	reportCache    recovery.ReportCache
+	exportReceipts receiptSet
 
 	timerService *timerservice.Service
 	balancing    balancingState

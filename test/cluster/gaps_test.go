@@ -72,10 +72,20 @@ func TestPartialTransactionIsReportedUntilDiscard(t *testing.T) {
 		}
 		return nil
 	})
+	// The restart has removed the receipts of the first export.
+	processtest.WaitUntil(t, func() error {
+		output, err := newCommand(t, ctx, "discard", "--gaps", "--accept-loss", "--url", url).CombinedOutput()
+		if err == nil {
+			t.Fatalf("discard has deleted gaps without an export: %s", output)
+		} else if !strings.Contains(string(output), "run export-gaps") {
+			return fmt.Errorf("discard without an export has the output %s", output)
+		}
+		return nil
+	})
 	c.repeatCommand("export-gaps", path, "--url", c.Nodes[0].URL)
 	checkExportedGaps(t, path)
 
-	c.discardGaps(0)
+	c.repeatCommand("discard", "--gaps", "--accept-loss", "--url", url)
 	c.waitUntilHealthy(3)
 }
 
@@ -126,5 +136,5 @@ func (c *testCluster) repeatCommand(arguments ...string) {
 
 func (c *testCluster) discardGaps(index int) {
 	c.t.Helper()
-	c.repeatCommand("discard", "--gaps", "--accept-loss", "--url", c.Nodes[index].URL)
+	c.repeatCommand("discard", "--gaps", "--accept-loss", "--without-export", "--url", c.Nodes[index].URL)
 }

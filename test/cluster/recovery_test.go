@@ -41,7 +41,7 @@ func (c *testCluster) recoverWithout(gateway int, lost ...int) {
 func (c *testCluster) discardData(indexes ...int) {
 	c.t.Helper()
 	for _, index := range indexes {
-		runCommand(c.t, 0, "discard", "--accept-loss", "--url", c.Nodes[index].URL)
+		runCommand(c.t, 0, "discard", "--accept-loss", "--without-export", "--url", c.Nodes[index].URL)
 	}
 }
 

@@ -126,6 +126,7 @@ func TestSupersededNodeKeepsItsDataUntilDiscard(t *testing.T) {
 	d.waitForStatusText("node-0 does not serve")
 	processtest.CheckContains(t, d.runAsOperator(1, "discard"), "nothing was deleted")
 	processtest.CheckContains(t, d.runAsOperator(1, "status", "--check"), "node-0 has set aside a replica")
+	processtest.CheckContains(t, d.runAsOperator(2, "discard", "--accept-loss"), "has the data directory, the set-aside replica of")
 	d.runAsOperator(0, "export-replicas", path)
 	checkExport(t, path)
 	processtest.CheckContains(t, d.runAsOperator(2, "export-replicas", path), "already exists")
@@ -150,6 +151,6 @@ func TestDiscardedNodeLearnsTheTopologyAgain(t *testing.T) {
 		d.startNode(index, "1")
 	}
 	d.waitForStatusText("node-0 does not serve")
-	d.runAsOperator(0, "discard", "--accept-loss")
+	d.runAsOperator(0, "discard", "--accept-loss", "--without-export")
 	d.waitUntilHealthy(0, len(sites)+1)
 }

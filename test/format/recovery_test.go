@@ -94,30 +94,35 @@ func (c *cluster) checkBookings(keptPrefixes ...string) {
 	checkEqual(c.t, "free slots", quote.Voyages, slices.Repeat([]int64{expected}, len(query.Voyages)))
 }
 
-// discardReplicas requires that the node with index reports and exports the bookings with prefix. Every node then
-// discards what it has set aside, which must make the cluster healthy.
+// discardReplicas requires that the node with index exports and reports the bookings with prefix. Every node then
+// exports and discards what it has set aside, which must make the cluster healthy. No command is repeated.
 func (c *cluster) discardReplicas(index int, prefix string) {
 	c.t.Helper()
-	c.waitForStatusText(c.layout.Nodes[index].Name + " has set aside")
-	c.checkCommand(1, "status", "--check")
+	path := filepath.Join(c.t.TempDir(), "replicas.jsonl")
+	c.checkOutput(index, 0, "Wrote", "export-replicas", path)
+	for number := range bookingsPerPrefix {
+		if name := fmt.Sprintf(`"k/%s-%d"`, prefix, number); !strings.Contains(string(readFile(c.t, path)), name) {
+			c.t.Fatalf("the export lacks the record %s", name)
+		}
+	}
+	c.checkOutput(0, 1, c.layout.Nodes[index].Name+" has set aside", "status", "--check")
+	for other := range c.nodes {
+		if other != index {
+			// It fails at a node without a set-aside replica.
+			c.runCommand(other, "export-replicas", fmt.Sprint(path, other))
+		}
+		c.checkOutput(other, 0, "", "discard", "--accept-loss")
+	}
+	// The export of the gaps succeeds once every shard has finished its search for them.
+	c.waitForCommand("export-gaps", path+".gaps")
+	c.checkOutput(1, 0, "", "discard", "--gaps", "--accept-loss")
+	c.waitForCommand("status", "--check")
+}
+
+func (c *cluster) waitForCommand(arguments ...string) {
+	c.t.Helper()
 	c.waitUntil(func() error {
-		path := filepath.Join(c.t.TempDir(), "replicas.jsonl")
-		if code, output := c.runCommand(index, "export-replicas", path); code != 0 {
-			return errors.New(output)
-		}
-		for number := range bookingsPerPrefix {
-			if name := fmt.Sprintf(`"k/%s-%d"`, prefix, number); !strings.Contains(string(readFile(c.t, path)), name) {
-				return fmt.Errorf("the export lacks the record %s", name)
-			}
-		}
-		return nil
-	})
-	c.waitUntil(func() error {
-		for index := range c.nodes {
-			c.runCommand(index, "discard", "--accept-loss")
-		}
-		c.runCommand(0, "discard", "--gaps", "--accept-loss")
-		if code, output := c.runCommand(0, "status", "--check"); code != 0 {
+		if code, output := c.runCommand(0, arguments...); code != 0 {
 			return errors.New(output)
 		}
 		return nil

@@ -35,6 +35,9 @@ const (
 	// DirectoryServiceExportReplicasProcedure is the fully-qualified name of the DirectoryService's
 	// ExportReplicas RPC.
 	DirectoryServiceExportReplicasProcedure = "/fencetx.admin.v1.DirectoryService/ExportReplicas"
+	// DirectoryServiceConfirmExportProcedure is the fully-qualified name of the DirectoryService's
+	// ConfirmExport RPC.
+	DirectoryServiceConfirmExportProcedure = "/fencetx.admin.v1.DirectoryService/ConfirmExport"
 	// DirectoryServiceDiscardProcedure is the fully-qualified name of the DirectoryService's Discard
 	// RPC.
 	DirectoryServiceDiscardProcedure = "/fencetx.admin.v1.DirectoryService/Discard"
@@ -50,6 +53,8 @@ const (
 type DirectoryServiceClient interface {
 	// ExportReplicas returns the set-aside replicas and, on a frozen or stopped node, all others.
 	ExportReplicas(context.Context, *connect.Request[ExportReplicasRequest]) (*connect.ServerStreamForClient[ExportReplicasResponse], error)
+	// ConfirmExport tells the node that the caller has durably stored an export, which allows the discard of its contents.
+	ConfirmExport(context.Context, *connect.Request[ConfirmExportRequest]) (*connect.Response[ConfirmExportResponse], error)
 	// Discard deletes the set-aside replicas, and empties a directory that a later generation has superseded.
 	Discard(context.Context, *connect.Request[DiscardRequest]) (*connect.Response[DiscardResponse], error)
 	// ExportGaps returns the gaps of all shards, and the writes of the intents that were aborted within them.
@@ -73,6 +78,12 @@ func NewDirectoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			httpClient,
 			baseURL+DirectoryServiceExportReplicasProcedure,
 			connect.WithSchema(directoryServiceMethods.ByName("ExportReplicas")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmExport: connect.NewClient[ConfirmExportRequest, ConfirmExportResponse](
+			httpClient,
+			baseURL+DirectoryServiceConfirmExportProcedure,
+			connect.WithSchema(directoryServiceMethods.ByName("ConfirmExport")),
 			connect.WithClientOptions(opts...),
 		),
 		discard: connect.NewClient[DiscardRequest, DiscardResponse](
@@ -99,6 +110,7 @@ func NewDirectoryServiceClient(httpClient connect.HTTPClient, baseURL string, op
 // directoryServiceClient implements DirectoryServiceClient.
 type directoryServiceClient struct {
 	exportReplicas *connect.Client[ExportReplicasRequest, ExportReplicasResponse]
+	confirmExport  *connect.Client[ConfirmExportRequest, ConfirmExportResponse]
 	discard        *connect.Client[DiscardRequest, DiscardResponse]
 	exportGaps     *connect.Client[ExportGapsRequest, ExportGapsResponse]
 	discardGaps    *connect.Client[DiscardGapsRequest, DiscardGapsResponse]
@@ -107,6 +119,11 @@ type directoryServiceClient struct {
 // ExportReplicas calls fencetx.admin.v1.DirectoryService.ExportReplicas.
 func (c *directoryServiceClient) ExportReplicas(ctx context.Context, req *connect.Request[ExportReplicasRequest]) (*connect.ServerStreamForClient[ExportReplicasResponse], error) {
 	return c.exportReplicas.CallServerStream(ctx, req)
+}
+
+// ConfirmExport calls fencetx.admin.v1.DirectoryService.ConfirmExport.
+func (c *directoryServiceClient) ConfirmExport(ctx context.Context, req *connect.Request[ConfirmExportRequest]) (*connect.Response[ConfirmExportResponse], error) {
+	return c.confirmExport.CallUnary(ctx, req)
 }
 
 // Discard calls fencetx.admin.v1.DirectoryService.Discard.
@@ -128,6 +145,8 @@ func (c *directoryServiceClient) DiscardGaps(ctx context.Context, req *connect.R
 type DirectoryServiceHandler interface {
 	// ExportReplicas returns the set-aside replicas and, on a frozen or stopped node, all others.
 	ExportReplicas(context.Context, *connect.Request[ExportReplicasRequest], *connect.ServerStream[ExportReplicasResponse]) error
+	// ConfirmExport tells the node that the caller has durably stored an export, which allows the discard of its contents.
+	ConfirmExport(context.Context, *connect.Request[ConfirmExportRequest]) (*connect.Response[ConfirmExportResponse], error)
 	// Discard deletes the set-aside replicas, and empties a directory that a later generation has superseded.
 	Discard(context.Context, *connect.Request[DiscardRequest]) (*connect.Response[DiscardResponse], error)
 	// ExportGaps returns the gaps of all shards, and the writes of the intents that were aborted within them.
@@ -147,6 +166,12 @@ func NewDirectoryServiceHandler(svc DirectoryServiceHandler, opts ...connect.Han
 		DirectoryServiceExportReplicasProcedure,
 		svc.ExportReplicas,
 		connect.WithSchema(directoryServiceMethods.ByName("ExportReplicas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	directoryServiceConfirmExportHandler := connect.NewUnaryHandler(
+		DirectoryServiceConfirmExportProcedure,
+		svc.ConfirmExport,
+		connect.WithSchema(directoryServiceMethods.ByName("ConfirmExport")),
 		connect.WithHandlerOptions(opts...),
 	)
 	directoryServiceDiscardHandler := connect.NewUnaryHandler(
@@ -171,6 +196,8 @@ func NewDirectoryServiceHandler(svc DirectoryServiceHandler, opts ...connect.Han
 		switch r.URL.Path {
 		case DirectoryServiceExportReplicasProcedure:
 			directoryServiceExportReplicasHandler.ServeHTTP(w, r)
+		case DirectoryServiceConfirmExportProcedure:
+			directoryServiceConfirmExportHandler.ServeHTTP(w, r)
 		case DirectoryServiceDiscardProcedure:
 			directoryServiceDiscardHandler.ServeHTTP(w, r)
 		case DirectoryServiceExportGapsProcedure:
@@ -188,6 +215,10 @@ type UnimplementedDirectoryServiceHandler struct{}
 
 func (UnimplementedDirectoryServiceHandler) ExportReplicas(context.Context, *connect.Request[ExportReplicasRequest], *connect.ServerStream[ExportReplicasResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.DirectoryService.ExportReplicas is not implemented"))
+}
+
+func (UnimplementedDirectoryServiceHandler) ConfirmExport(context.Context, *connect.Request[ConfirmExportRequest]) (*connect.Response[ConfirmExportResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fencetx.admin.v1.DirectoryService.ConfirmExport is not implemented"))
 }
 
 func (UnimplementedDirectoryServiceHandler) Discard(context.Context, *connect.Request[DiscardRequest]) (*connect.Response[DiscardResponse], error) {

@@ -38,8 +38,10 @@ type DirectoryStatus struct {
 	Gaps []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The shards that the node leads, and that have given up or received records in a split which the topology does not show.
 	UnpublishedShards []string `protobuf:"bytes,12,rep,name=unpublished_shards,json=unpublishedShards,proto3" json:"unpublished_shards,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The receipts that the node's process has got from ConfirmExport.
+	ExportReceipts []uint64 `protobuf:"fixed64,20,rep,packed,name=export_receipts,json=exportReceipts,proto3" json:"export_receipts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DirectoryStatus) Reset() {
@@ -124,6 +126,13 @@ func (x *DirectoryStatus) GetGaps() []*Gap {
 func (x *DirectoryStatus) GetUnpublishedShards() []string {
 	if x != nil {
 		return x.UnpublishedShards
+	}
+	return nil
+}
+
+func (x *DirectoryStatus) GetExportReceipts() []uint64 {
+	if x != nil {
+		return x.ExportReceipts
 	}
 	return nil
 }
@@ -324,8 +333,10 @@ func (x *ExportGapsRequest) GetShardTarget() *ShardTarget {
 }
 
 type ExportGapsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*ExportedItem        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*ExportedItem        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// As in ExportReplicasResponse.
+	Receipts      []uint64 `protobuf:"fixed64,2,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,12 +378,23 @@ func (x *ExportGapsResponse) GetItems() []*ExportedItem {
 	return nil
 }
 
+func (x *ExportGapsResponse) GetReceipts() []uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type DiscardGapsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without this the call changes nothing, and returns what it would delete.
 	AcceptLoss bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// Only a node sets this.
-	ShardTarget   *ShardTarget `protobuf:"bytes,2,opt,name=shard_target,json=shardTarget,proto3" json:"shard_target,omitempty"`
+	ShardTarget *ShardTarget `protobuf:"bytes,2,opt,name=shard_target,json=shardTarget,proto3" json:"shard_target,omitempty"`
+	// Without this the call refuses gaps that no confirmed export has.
+	WithoutExport bool `protobuf:"varint,3,opt,name=without_export,json=withoutExport,proto3" json:"without_export,omitempty"`
+	// With shard_target, the receipt that the shard's gaps must have, unless without_export is set.
+	Receipt       uint64 `protobuf:"fixed64,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +441,20 @@ func (x *DiscardGapsRequest) GetShardTarget() *ShardTarget {
 		return x.ShardTarget
 	}
 	return nil
+}
+
+func (x *DiscardGapsRequest) GetWithoutExport() bool {
+	if x != nil {
+		return x.WithoutExport
+	}
+	return false
+}
+
+func (x *DiscardGapsRequest) GetReceipt() uint64 {
+	if x != nil {
+		return x.Receipt
+	}
+	return 0
 }
 
 type DiscardGapsResponse struct {
@@ -537,7 +573,9 @@ func (x *SetAsideReplica) GetLastIndex() uint64 {
 type DiscardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without this the call changes nothing, and returns what it would delete.
-	AcceptLoss    bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	AcceptLoss bool `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Without this the call refuses data that no confirmed export has.
+	WithoutExport bool `protobuf:"varint,2,opt,name=without_export,json=withoutExport,proto3" json:"without_export,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +613,13 @@ func (*DiscardRequest) Descriptor() ([]byte, []int) {
 func (x *DiscardRequest) GetAcceptLoss() bool {
 	if x != nil {
 		return x.AcceptLoss
+	}
+	return false
+}
+
+func (x *DiscardRequest) GetWithoutExport() bool {
+	if x != nil {
+		return x.WithoutExport
 	}
 	return false
 }
@@ -676,8 +721,10 @@ func (*ExportReplicasRequest) Descriptor() ([]byte, []int) {
 }
 
 type ExportReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*ExportedItem        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*ExportedItem        `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The last message of a complete export names its contents, for ConfirmExport.
+	Receipts      []uint64 `protobuf:"fixed64,2,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +766,93 @@ func (x *ExportReplicasResponse) GetItems() []*ExportedItem {
 	return nil
 }
 
+func (x *ExportReplicasResponse) GetReceipts() []uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type ConfirmExportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipts      []uint64               `protobuf:"fixed64,1,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmExportRequest) Reset() {
+	*x = ConfirmExportRequest{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmExportRequest) ProtoMessage() {}
+
+func (x *ConfirmExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmExportRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmExportRequest) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ConfirmExportRequest) GetReceipts() []uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type ConfirmExportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmExportResponse) Reset() {
+	*x = ConfirmExportResponse{}
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmExportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmExportResponse) ProtoMessage() {}
+
+func (x *ConfirmExportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmExportResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmExportResponse) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{13}
+}
+
 // ExportedItem is one part of a replica's state after its last stored entry.
 type ExportedItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -747,7 +881,7 @@ type ExportedItem struct {
 
 func (x *ExportedItem) Reset() {
 	*x = ExportedItem{}
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +893,7 @@ func (x *ExportedItem) String() string {
 func (*ExportedItem) ProtoMessage() {}
 
 func (x *ExportedItem) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[12]
+	mi := &file_fencetx_admin_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +906,7 @@ func (x *ExportedItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedItem.ProtoReflect.Descriptor instead.
 func (*ExportedItem) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{12}
+	return file_fencetx_admin_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportedItem) GetKind() string {
@@ -898,7 +1032,7 @@ var File_fencetx_admin_v1_directory_proto protoreflect.FileDescriptor
 
 const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	" fencetx/admin/v1/directory.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\"\xe4\x02\n" +
+	" fencetx/admin/v1/directory.proto\x12\x10fencetx.admin.v1\x1a\x1efencetx/admin/v1/inspect.proto\"\x8d\x03\n" +
 	"\x0fDirectoryStatus\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
@@ -910,7 +1044,8 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\x0echecked_shards\x18\n" +
 	" \x03(\tR\rcheckedShards\x12)\n" +
 	"\x04gaps\x18\v \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\x12-\n" +
-	"\x12unpublished_shards\x18\f \x03(\tR\x11unpublishedShards\"\xf4\x01\n" +
+	"\x12unpublished_shards\x18\f \x03(\tR\x11unpublishedShards\x12'\n" +
+	"\x0fexport_receipts\x18\x14 \x03(\x06R\x0eexportReceipts\"\xf4\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\tR\vcoordinator\x12%\n" +
@@ -923,13 +1058,16 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\"U\n" +
 	"\x11ExportGapsRequest\x12@\n" +
-	"\fshard_target\x18\x01 \x01(\v2\x1d.fencetx.admin.v1.ShardTargetR\vshardTarget\"J\n" +
+	"\fshard_target\x18\x01 \x01(\v2\x1d.fencetx.admin.v1.ShardTargetR\vshardTarget\"f\n" +
 	"\x12ExportGapsResponse\x124\n" +
-	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\"w\n" +
+	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\x12\x1a\n" +
+	"\breceipts\x18\x02 \x03(\x06R\breceipts\"\xb8\x01\n" +
 	"\x12DiscardGapsRequest\x12\x1f\n" +
 	"\vaccept_loss\x18\x01 \x01(\bR\n" +
 	"acceptLoss\x12@\n" +
-	"\fshard_target\x18\x02 \x01(\v2\x1d.fencetx.admin.v1.ShardTargetR\vshardTarget\"@\n" +
+	"\fshard_target\x18\x02 \x01(\v2\x1d.fencetx.admin.v1.ShardTargetR\vshardTarget\x12%\n" +
+	"\x0ewithout_export\x18\x03 \x01(\bR\rwithoutExport\x12\x18\n" +
+	"\areceipt\x18\x04 \x01(\x06R\areceipt\"@\n" +
 	"\x13DiscardGapsResponse\x12)\n" +
 	"\x04gaps\x18\x01 \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"{\n" +
 	"\x0fSetAsideReplica\x12\x16\n" +
@@ -937,17 +1075,22 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"1\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"X\n" +
 	"\x0eDiscardRequest\x12\x1f\n" +
 	"\vaccept_loss\x18\x01 \x01(\bR\n" +
-	"acceptLoss\"\xa3\x01\n" +
+	"acceptLoss\x12%\n" +
+	"\x0ewithout_export\x18\x02 \x01(\bR\rwithoutExport\"\xa3\x01\n" +
 	"\x0fDiscardResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12+\n" +
 	"\x11empties_directory\x18\x02 \x01(\bR\x10emptiesDirectory\x12O\n" +
 	"\x12set_aside_replicas\x18\x03 \x03(\v2!.fencetx.admin.v1.SetAsideReplicaR\x10setAsideReplicas\"\x17\n" +
-	"\x15ExportReplicasRequest\"N\n" +
+	"\x15ExportReplicasRequest\"j\n" +
 	"\x16ExportReplicasResponse\x124\n" +
-	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\"\x9a\x03\n" +
+	"\x05items\x18\x01 \x03(\v2\x1e.fencetx.admin.v1.ExportedItemR\x05items\x12\x1a\n" +
+	"\breceipts\x18\x02 \x03(\x06R\breceipts\"2\n" +
+	"\x14ConfirmExportRequest\x12\x1a\n" +
+	"\breceipts\x18\x01 \x03(\x06R\breceipts\"\x17\n" +
+	"\x15ConfirmExportResponse\"\x9a\x03\n" +
 	"\fExportedItem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12(\n" +
@@ -963,9 +1106,10 @@ const file_fencetx_admin_v1_directory_proto_rawDesc = "" +
 	" \x01(\tR\x05owner\x12)\n" +
 	"\x10commit_timestamp\x18\v \x01(\x03R\x0fcommitTimestamp\x12'\n" +
 	"\x03gap\x18\x14 \x01(\v2\x15.fencetx.admin.v1.GapR\x03gapB\t\n" +
-	"\acontent2\x80\x03\n" +
+	"\acontent2\xe2\x03\n" +
 	"\x10DirectoryService\x12e\n" +
-	"\x0eExportReplicas\x12'.fencetx.admin.v1.ExportReplicasRequest\x1a(.fencetx.admin.v1.ExportReplicasResponse0\x01\x12N\n" +
+	"\x0eExportReplicas\x12'.fencetx.admin.v1.ExportReplicasRequest\x1a(.fencetx.admin.v1.ExportReplicasResponse0\x01\x12`\n" +
+	"\rConfirmExport\x12&.fencetx.admin.v1.ConfirmExportRequest\x1a'.fencetx.admin.v1.ConfirmExportResponse\x12N\n" +
 	"\aDiscard\x12 .fencetx.admin.v1.DiscardRequest\x1a!.fencetx.admin.v1.DiscardResponse\x12Y\n" +
 	"\n" +
 	"ExportGaps\x12#.fencetx.admin.v1.ExportGapsRequest\x1a$.fencetx.admin.v1.ExportGapsResponse0\x01\x12Z\n" +
@@ -983,7 +1127,7 @@ func file_fencetx_admin_v1_directory_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_directory_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fencetx_admin_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fencetx_admin_v1_directory_proto_goTypes = []any{
 	(*DirectoryStatus)(nil),        // 0: fencetx.admin.v1.DirectoryStatus
 	(*Gap)(nil),                    // 1: fencetx.admin.v1.Gap
@@ -997,32 +1141,36 @@ var file_fencetx_admin_v1_directory_proto_goTypes = []any{
 	(*DiscardResponse)(nil),        // 9: fencetx.admin.v1.DiscardResponse
 	(*ExportReplicasRequest)(nil),  // 10: fencetx.admin.v1.ExportReplicasRequest
 	(*ExportReplicasResponse)(nil), // 11: fencetx.admin.v1.ExportReplicasResponse
-	(*ExportedItem)(nil),           // 12: fencetx.admin.v1.ExportedItem
-	(*Target)(nil),                 // 13: fencetx.admin.v1.Target
-	(*RecordKey)(nil),              // 14: fencetx.admin.v1.RecordKey
+	(*ConfirmExportRequest)(nil),   // 12: fencetx.admin.v1.ConfirmExportRequest
+	(*ConfirmExportResponse)(nil),  // 13: fencetx.admin.v1.ConfirmExportResponse
+	(*ExportedItem)(nil),           // 14: fencetx.admin.v1.ExportedItem
+	(*Target)(nil),                 // 15: fencetx.admin.v1.Target
+	(*RecordKey)(nil),              // 16: fencetx.admin.v1.RecordKey
 }
 var file_fencetx_admin_v1_directory_proto_depIdxs = []int32{
 	7,  // 0: fencetx.admin.v1.DirectoryStatus.set_aside_replicas:type_name -> fencetx.admin.v1.SetAsideReplica
 	1,  // 1: fencetx.admin.v1.DirectoryStatus.gaps:type_name -> fencetx.admin.v1.Gap
-	13, // 2: fencetx.admin.v1.ShardTarget.target:type_name -> fencetx.admin.v1.Target
+	15, // 2: fencetx.admin.v1.ShardTarget.target:type_name -> fencetx.admin.v1.Target
 	2,  // 3: fencetx.admin.v1.ExportGapsRequest.shard_target:type_name -> fencetx.admin.v1.ShardTarget
-	12, // 4: fencetx.admin.v1.ExportGapsResponse.items:type_name -> fencetx.admin.v1.ExportedItem
+	14, // 4: fencetx.admin.v1.ExportGapsResponse.items:type_name -> fencetx.admin.v1.ExportedItem
 	2,  // 5: fencetx.admin.v1.DiscardGapsRequest.shard_target:type_name -> fencetx.admin.v1.ShardTarget
 	1,  // 6: fencetx.admin.v1.DiscardGapsResponse.gaps:type_name -> fencetx.admin.v1.Gap
 	7,  // 7: fencetx.admin.v1.DiscardResponse.set_aside_replicas:type_name -> fencetx.admin.v1.SetAsideReplica
-	12, // 8: fencetx.admin.v1.ExportReplicasResponse.items:type_name -> fencetx.admin.v1.ExportedItem
-	14, // 9: fencetx.admin.v1.ExportedItem.key:type_name -> fencetx.admin.v1.RecordKey
+	14, // 8: fencetx.admin.v1.ExportReplicasResponse.items:type_name -> fencetx.admin.v1.ExportedItem
+	16, // 9: fencetx.admin.v1.ExportedItem.key:type_name -> fencetx.admin.v1.RecordKey
 	1,  // 10: fencetx.admin.v1.ExportedItem.gap:type_name -> fencetx.admin.v1.Gap
 	10, // 11: fencetx.admin.v1.DirectoryService.ExportReplicas:input_type -> fencetx.admin.v1.ExportReplicasRequest
-	8,  // 12: fencetx.admin.v1.DirectoryService.Discard:input_type -> fencetx.admin.v1.DiscardRequest
-	3,  // 13: fencetx.admin.v1.DirectoryService.ExportGaps:input_type -> fencetx.admin.v1.ExportGapsRequest
-	5,  // 14: fencetx.admin.v1.DirectoryService.DiscardGaps:input_type -> fencetx.admin.v1.DiscardGapsRequest
-	11, // 15: fencetx.admin.v1.DirectoryService.ExportReplicas:output_type -> fencetx.admin.v1.ExportReplicasResponse
-	9,  // 16: fencetx.admin.v1.DirectoryService.Discard:output_type -> fencetx.admin.v1.DiscardResponse
-	4,  // 17: fencetx.admin.v1.DirectoryService.ExportGaps:output_type -> fencetx.admin.v1.ExportGapsResponse
-	6,  // 18: fencetx.admin.v1.DirectoryService.DiscardGaps:output_type -> fencetx.admin.v1.DiscardGapsResponse
-	15, // [15:19] is the sub-list for method output_type
-	11, // [11:15] is the sub-list for method input_type
+	12, // 12: fencetx.admin.v1.DirectoryService.ConfirmExport:input_type -> fencetx.admin.v1.ConfirmExportRequest
+	8,  // 13: fencetx.admin.v1.DirectoryService.Discard:input_type -> fencetx.admin.v1.DiscardRequest
+	3,  // 14: fencetx.admin.v1.DirectoryService.ExportGaps:input_type -> fencetx.admin.v1.ExportGapsRequest
+	5,  // 15: fencetx.admin.v1.DirectoryService.DiscardGaps:input_type -> fencetx.admin.v1.DiscardGapsRequest
+	11, // 16: fencetx.admin.v1.DirectoryService.ExportReplicas:output_type -> fencetx.admin.v1.ExportReplicasResponse
+	13, // 17: fencetx.admin.v1.DirectoryService.ConfirmExport:output_type -> fencetx.admin.v1.ConfirmExportResponse
+	9,  // 18: fencetx.admin.v1.DirectoryService.Discard:output_type -> fencetx.admin.v1.DiscardResponse
+	4,  // 19: fencetx.admin.v1.DirectoryService.ExportGaps:output_type -> fencetx.admin.v1.ExportGapsResponse
+	6,  // 20: fencetx.admin.v1.DirectoryService.DiscardGaps:output_type -> fencetx.admin.v1.DiscardGapsResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1034,7 +1182,7 @@ func file_fencetx_admin_v1_directory_proto_init() {
 		return
 	}
 	file_fencetx_admin_v1_inspect_proto_init()
-	file_fencetx_admin_v1_directory_proto_msgTypes[12].OneofWrappers = []any{
+	file_fencetx_admin_v1_directory_proto_msgTypes[14].OneofWrappers = []any{
 		(*ExportedItem_Value)(nil),
 		(*ExportedItem_Counter)(nil),
 		(*ExportedItem_IsDeletion)(nil),
@@ -1045,7 +1193,7 @@ func file_fencetx_admin_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_directory_proto_rawDesc), len(file_fencetx_admin_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

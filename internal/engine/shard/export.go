@@ -12,11 +12,21 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// ExportState passes each record and each intent to visit. The replica must not be used afterwards.
+// SkipLostEntries prepares the replica of an export for an entry that does not follow the last one. The open slots
+// become intents, because a later entry's distances in the slot log count runs that the replica lacks.
+func (s *Replica) SkipLostEntries() {
+	s.store.applyStaged()
+	_ = s.convertSlotLog() // The export fails anyway.
+	s.hasLostEntries = true
+}
+
+// ExportState passes each readable record and each intent to visit. The replica must not be used afterwards.
 func (s *Replica) ExportState(visit func(inspection.ExportedItem) error) error {
-	if err := s.exportRecords(visit); err != nil {
-		return err
-	}
+	s.store.applyStaged()
+	return errors.Join(s.exportRecords(visit), s.exportOpenTransactions(visit))
+}
+
+func (s *Replica) exportOpenTransactions(visit func(inspection.ExportedItem) error) error {
 	err := s.convertSlotLog()
 	s.transactions.getAll().Visit(func(id ident.TransactionID, logged *loggedTransaction) {
 		if err == nil {

@@ -40,6 +40,8 @@ type Replica struct {
 	succession  succession
 	// appliedReading is the highest clock reading of an applied entry or checkpoint. No applied commit is later.
 	appliedReading clock.Timestamp
+	// hasLostEntries reports a call of SkipLostEntries.
+	hasLostEntries bool
 
 	leader    *Leader
 	successor ident.NodeID
@@ -175,7 +177,9 @@ func (s *Replica) applyRecord(kind byte, r *wire.Reader, reading clock.Timestamp
 	case recordSlotWrite:
 		s.applySlotWrite(r)
 	case recordSlotTrim:
-		s.slotLog.Drop(s.slotLog.GetLength() - len(s.readSlotLogSuffix(r)))
+		if suffix, exists := s.readSlotLogSuffix(r); exists {
+			s.slotLog.Drop(s.slotLog.GetLength() - len(suffix))
+		}
 	case recordSlotConversion:
 		err := s.convertSlotLog()
 		if err != nil {

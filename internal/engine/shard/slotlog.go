@@ -187,18 +187,25 @@ func (s *Replica) applyRun(kind byte, r *wire.Reader) {
 	s.slotLog.Append(fields[:len(fields)-len(r.Data)])
 }
 
-// readSlotLogSuffix reads a length, and returns that many bytes from the end of the slot log.
-func (s *Replica) readSlotLogSuffix(r *wire.Reader) []byte {
+// readSlotLogSuffix reads a length, and returns that many bytes from the end of the slot log. It fails r if the log is
+// shorter, unless entries are lost.
+func (s *Replica) readSlotLogSuffix(r *wire.Reader) (suffix []byte, exists bool) {
 	log, length := s.slotLog.GetElements(), r.GetUint()
-	if length > uint64(len(log)) {
-		r.Fail()
-		return nil
+	if length <= uint64(len(log)) {
+		return log[len(log)-int(length):], true
 	}
-	return log[len(log)-int(length):]
+	if !s.hasLostEntries {
+		r.Fail()
+	}
+	return nil, false
 }
 
 func (s *Replica) applySlotWrite(r *wire.Reader) {
-	grant := wire.Reader{Data: s.readSlotLogSuffix(r)}
+	suffix, exists := s.readSlotLogSuffix(r)
+	if !exists {
+		return
+	}
+	grant := wire.Reader{Data: suffix}
 	key := lock.ReadSlotWrite(&grant)
 	value := grant.Data
 	protocol.GetValue(&grant)
