@@ -57,15 +57,19 @@ func (c *Client) Bootstrap(ctx context.Context, onWait func(reason string)) (*ad
 func EncodeBootstrapPlan(plan bootstrap.Plan) *adminv1.BootstrapPlan {
 	return &adminv1.BootstrapPlan{InstanceNonce: plan.Instance.Nonce, InstanceCreatedAtMs: plan.Instance.CreatedAt,
 		Token: uint64(plan.Token), GroupCount: uint32(plan.GroupCount),
-		PendingTokens: container.ConvertSlice(plan.PendingTokens, func(token generation.Token) uint64 { return uint64(token) })}
+		PendingTokens:    container.ConvertSlice(plan.PendingTokens, func(token generation.Token) uint64 { return uint64(token) }),
+		Process:          uint64(plan.Process),
+		PendingProcesses: container.ConvertSlice(plan.PendingProcesses, func(id bootstrap.ProcessID) uint64 { return uint64(id) })}
 }
 
 // DecodeBootstrapPlan is the inverse of EncodeBootstrapPlan. A nil message gives the zero value.
 func DecodeBootstrapPlan(message *adminv1.BootstrapPlan) bootstrap.Plan {
 	convertToken := func(token uint64) generation.Token { return generation.Token(token) }
+	convertProcess := func(id uint64) bootstrap.ProcessID { return bootstrap.ProcessID(id) }
 	return bootstrap.Plan{Instance: instance.ID{Nonce: message.GetInstanceNonce(), CreatedAt: message.GetInstanceCreatedAtMs()},
 		Token: convertToken(message.GetToken()), GroupCount: int(message.GetGroupCount()),
-		PendingTokens: container.ConvertSlice(message.GetPendingTokens(), convertToken)}
+		PendingTokens: container.ConvertSlice(message.GetPendingTokens(), convertToken),
+		Process:       convertProcess(message.GetProcess()), PendingProcesses: container.ConvertSlice(message.GetPendingProcesses(), convertProcess)}
 }
 
 // AdvanceBootstrap is bootstrap.Advance over the client ports of cluster.

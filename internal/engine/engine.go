@@ -49,6 +49,8 @@ type Config struct {
 	SetAside storage.Archive
 	// Lifecycle has the node's instance and generation. If it has none, the engine joins one before it exchanges a message.
 	Lifecycle *generation.Lifecycle
+	// PrecedesGroup, unless nil, is bootstrap.Process.PrecedesGroup.
+	PrecedesGroup func(group ident.GroupID) bool
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
 	// evidence of a loss.
 	KnowsAllPeers func() bool

@@ -19,6 +19,7 @@ func (e *Engine) initProgress(config *Config, state generation.State, plan *reco
 		Random:          rand.New(e.random),
 		Logger:          e.logger,
 		KnowsAllPeers:   config.KnowsAllPeers,
+		PrecedesGroup:   config.PrecedesGroup,
 		GenerationNonce: state.Generation.Nonce,
 		LostNodes:       plan.Lost,
 	})

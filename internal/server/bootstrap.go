@@ -9,7 +9,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
-	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 )
 
@@ -46,7 +45,7 @@ func (a adminService) GetBootstrapReport(_ context.Context, request *connect.Req
 		return nil, err
 	}
 	return connect.NewResponse(&adminv1.GetBootstrapReportResponse{
-		Plan:            admin.EncodeBootstrapPlan(bootstrap.ReadPlan(s.lifecycle.GetState())),
+		Plan:            admin.EncodeBootstrapPlan(s.bootstrapProcess.ReadPlan()),
 		TopologyVersion: uint32(s.GetTopology().GetVersion()),
 		KnowsAllPeers:   s.transport.KnowsAllPeers(),
 	}), nil
@@ -57,7 +56,7 @@ func (a adminService) ApplyBootstrapPlan(_ context.Context, request *connect.Req
 	if err := a.server.checkTarget(request.Msg.Target); err != nil {
 		return nil, err
 	}
-	if err := bootstrap.ApplyPlan(a.server.lifecycle, admin.DecodeBootstrapPlan(request.Msg.Plan)); err != nil {
+	if err := a.server.bootstrapProcess.ApplyPlan(admin.DecodeBootstrapPlan(request.Msg.Plan)); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	a.server.transport.Wake()

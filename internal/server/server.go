@@ -32,6 +32,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/builtin/continuous"
+	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -63,15 +64,16 @@ const (
 
 // Server is a running node. Its methods are safe for concurrent use.
 type Server struct {
-	config    *config.Node
-	logger    *slog.Logger
-	logWriter *telemetry.LogWriter
-	clock     *faultClock
-	directory *datadir.Directory
-	lifecycle *generation.Lifecycle
-	instance  atomic.Pointer[rpc.Instance]
-	transport *transport.Transport
-	monitor   *admin.Monitor
+	config           *config.Node
+	logger           *slog.Logger
+	logWriter        *telemetry.LogWriter
+	clock            *faultClock
+	directory        *datadir.Directory
+	lifecycle        *generation.Lifecycle
+	bootstrapProcess *bootstrap.Process
+	instance         atomic.Pointer[rpc.Instance]
+	transport        *transport.Transport
+	monitor          *admin.Monitor
 
 	run atomic.Pointer[engineRun]
 	// engineConfig has the fields that all runs share.
@@ -200,6 +202,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 	if s.lifecycle, err = generation.OpenLifecycle(s.directory, rand.Uint64, s.handleStateChange); err != nil {
 		return err
 	}
+	s.bootstrapProcess = bootstrap.NewProcess(bootstrap.ProcessID(rand.Uint64()|1), s.lifecycle)
 	s.publishInstance()
 	s.openAccessFiles()
 	if err := s.openClientPort(); err != nil {
@@ -214,7 +217,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
-		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle,
+		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle, PrecedesGroup: s.bootstrapProcess.PrecedesGroup,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
 		Procedures: allProcedures, Indexes: policy.Indexes, ReplicatedPrefixes: policy.ReplicatedPrefixes,
 		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,

@@ -235,7 +235,10 @@ func TestUnannouncedCoordinatorCommitsEvent(t *testing.T) {
 	s := newScenario(t, withAddedCoordinator)
 	s.restartEmpty()
 	s.requireSetup(s.runUntil(progressTimeout, func() bool { return s.getStatus(nodeB).Instance.IsValid() }), "B has not joined")
-	// A first leader needs the evidence of every node. That of X reaches B last, after the start of the partition.
+	for _, node := range s.cluster.GetNodes() {
+		s.restartNode(node.GetID())
+	}
+	// After that restart a first leader needs the evidence of every node. That of X reaches B last, after the start of the partition.
 	releaseEvidence := s.holdLinks(nodeB, nodeX)
 	s.requireSetup(s.runUntil(progressTimeout, func() bool {
 		return s.getStatus(nodeA).Progress[coordinatorA].LastServedTerm != 0 &&

@@ -129,8 +129,12 @@ type BootstrapPlan struct {
 	GroupCount          uint32                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	// The token of each node, in the order of the IDs. Only the first member has them, until all nodes have their plans.
 	PendingTokens []uint64 `protobuf:"fixed64,5,rep,packed,name=pending_tokens,json=pendingTokens,proto3" json:"pending_tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node's process that has reported token before the instance existed, or 0. In a report, the current process.
+	Process uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
+	// The process of each element of pending_tokens. Empty after a restart of the first member.
+	PendingProcesses []uint64 `protobuf:"fixed64,7,rep,packed,name=pending_processes,json=pendingProcesses,proto3" json:"pending_processes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BootstrapPlan) Reset() {
@@ -194,6 +198,20 @@ func (x *BootstrapPlan) GetGroupCount() uint32 {
 func (x *BootstrapPlan) GetPendingTokens() []uint64 {
 	if x != nil {
 		return x.PendingTokens
+	}
+	return nil
+}
+
+func (x *BootstrapPlan) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *BootstrapPlan) GetPendingProcesses() []uint64 {
+	if x != nil {
+		return x.PendingProcesses
 	}
 	return nil
 }
@@ -403,14 +421,16 @@ const file_fencetx_admin_v1_bootstrap_proto_rawDesc = "" +
 	"waitReason\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1d\n" +
 	"\n" +
-	"is_created\x18\x03 \x01(\bR\tisCreated\"\xc9\x01\n" +
+	"is_created\x18\x03 \x01(\bR\tisCreated\"\x90\x02\n" +
 	"\rBootstrapPlan\x12%\n" +
 	"\x0einstance_nonce\x18\x01 \x01(\x06R\rinstanceNonce\x123\n" +
 	"\x16instance_created_at_ms\x18\x02 \x01(\x03R\x13instanceCreatedAtMs\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12%\n" +
-	"\x0epending_tokens\x18\x05 \x03(\x06R\rpendingTokens\"M\n" +
+	"\x0epending_tokens\x18\x05 \x03(\x06R\rpendingTokens\x12\x18\n" +
+	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12+\n" +
+	"\x11pending_processes\x18\a \x03(\x06R\x10pendingProcesses\"M\n" +
 	"\x19GetBootstrapReportRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\xa4\x01\n" +
 	"\x1aGetBootstrapReportResponse\x123\n" +

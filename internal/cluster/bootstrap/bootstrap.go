@@ -21,7 +21,7 @@ import (
 
 // Report is what a node tells a bootstrap.
 type Report struct {
-	// Plan is the result of ReadPlan. Its Instance is not valid in an empty directory.
+	// Plan is the result of Process.ReadPlan. Its Instance is not valid in an empty directory.
 	Plan
 	TopologyVersion int
 	// KnowsAllPeers is false while a node may run that the topology lacks.
@@ -31,7 +31,7 @@ type Report struct {
 // Nodes is the command's access to the members.
 type Nodes interface {
 	FetchReport(node ident.NodeID) (Report, error)
-	// SendPlan calls ApplyPlan at node.
+	// SendPlan calls Process.ApplyPlan at node.
 	SendPlan(node ident.NodeID, plan Plan) error
 	// RunRequests calls request with each index below count, possibly in parallel, and waits for all calls.
 	RunRequests(count int, request func(index int))
@@ -93,9 +93,11 @@ func (s *step) hasMemberWithoutPlan() bool {
 // createInstance requires that no report names an instance.
 func (s *step) createInstance(id instance.ID) Progress {
 	plan := Plan{Instance: id, Token: s.reports[0].Token, GroupCount: len(s.layout.Groups),
-		PendingTokens: make([]generation.Token, len(s.layout.Nodes))}
+		PendingTokens: make([]generation.Token, len(s.layout.Nodes)),
+		Process:       s.reports[0].Process, PendingProcesses: make([]ProcessID, len(s.layout.Nodes))}
 	for index, report := range s.reports {
 		plan.PendingTokens[s.members[index].ID-1] = report.Token
+		plan.PendingProcesses[s.members[index].ID-1] = report.Process
 		if s.errors[index] == nil {
 			s.errors[index] = s.checkTopology(report)
 		}
@@ -125,6 +127,9 @@ func (s *step) checkTopology(report Report) error {
 func (s *step) completePlan(pending Plan) Progress {
 	sendPlan := func(index int) {
 		plan := Plan{Instance: pending.Instance, Token: s.reports[index].Token, GroupCount: pending.GroupCount}
+		if id := int(s.members[index].ID); id <= len(pending.PendingProcesses) {
+			plan.Process = pending.PendingProcesses[id-1]
+		}
 		s.errors[index] = s.nodes.SendPlan(s.members[index].ID, plan)
 	}
 	s.runAtOtherMembers(func(index int) {

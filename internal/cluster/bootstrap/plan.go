@@ -16,6 +16,10 @@ type Plan struct {
 	GroupCount int
 	// PendingTokens is indexed by node ID minus 1. Only the first member has it, until the bootstrap is complete.
 	PendingTokens []generation.Token
+	// Process, unless 0, has reported Token before Instance existed. PendingProcesses has the indexes of PendingTokens, and is
+	// empty after a restart of the first member. No directory stores either.
+	Process          ProcessID
+	PendingProcesses []ProcessID
 }
 
 // encodePlan returns the generation.State.Plan of generation 0.

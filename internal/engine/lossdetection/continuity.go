@@ -12,6 +12,8 @@ import (
 // A group can lose a committed entry only if a quorum of its voters restarts.
 // A voter is continuous if it has had all entries of a leader that served, and knows of fewer restarts since.
 // Without a continuous voter, any silent node may have the only evidence of a loss, so a new leader waits for all.
+// No voter of a new group has had a leader yet. It is a founder if its process is older than the bootstrap, and a quorum of
+// founders shows that no quorum has restarted (test/model/founder_test.go).
 
 // restartSettlingDelay outlasts the marks of a leader that does not know of a restart yet.
 const restartSettlingDelay = time.Second
@@ -104,7 +106,23 @@ func (g *Guard) sendContinuity(leader ident.NodeID, nonce uint32) {
 	g.sendIncarnations(leader)
 	if t := g.tracker; g.isContinuous() {
 		t.beginMessage(leader, messageContinuity, g.group).PutUint32(nonce)
+	} else if g.isFounder() {
+		t.beginMessage(leader, messageFounder, g.group).PutUint32(nonce)
 	}
+}
+
+// isFounder requires the initial descriptor, because a move may have deleted an earlier replica of this process.
+func (g *Guard) isFounder() bool {
+	config, d := &g.tracker.config, g.tracker.host.GetDescriptor(g.group)
+	return d.Epoch == 0 && d.HasVoter(config.Self) && config.PrecedesGroup != nil && config.PrecedesGroup(g.group)
+}
+
+func (g *Guard) hasFounderQuorum() bool {
+	d, founderCount := g.tracker.host.GetDescriptor(g.group), len(g.founders)
+	if g.isFounder() {
+		founderCount++
+	}
+	return d.Epoch == 0 && founderCount > len(d.Voters)/2
 }
 
 // sendIncarnations names the processes on whose reports a restarted replica relies. The receiver may be cut off from them.
@@ -136,7 +154,7 @@ func (g *Guard) handleIncarnation(voter ident.NodeID, incarnation link.Incarnati
 }
 
 func (g *Guard) needsAllWitnesses() bool {
-	isExempt := g.state != stateWaiting || g.hasContinuousPeer || g.needsAcceptance() || g.isContinuous()
+	isExempt := g.state != stateWaiting || g.hasContinuousPeer || g.needsAcceptance() || g.isContinuous() || g.hasFounderQuorum()
 	return !isExempt
 }
 

@@ -68,6 +68,8 @@ type leadership struct {
 	sweep       querySweep
 	// hasContinuousPeer reports a messageContinuity.
 	hasContinuousPeer bool
+	// founders has the other voters that have sent a messageFounder.
+	founders []ident.NodeID
 	// proposedEvidence is the latest mark that the leader has proposed as evidence.
 	proposedEvidence Mark
 	// proposedTime is the leader's last proposed wall clock reading, in Unix seconds.

@@ -1,6 +1,8 @@
 package lossdetection
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -30,6 +32,8 @@ const (
 	messageDependency
 	// messagePendingEvidence is a nonce and further Evidence. It answers no query.
 	messagePendingEvidence
+	// messageFounder is the nonce of a messageQuery that a founder answers.
+	messageFounder
 )
 
 // maxUnsentBytes bounds the messages that wait for one peer's next frame.
@@ -166,7 +170,7 @@ func readMessage(r *wire.Reader, kind byte) (m message) {
 	switch kind {
 	case messageMark, messageDependency:
 		m.current = readMark(r)
-	case messageQuery, messageContinuity:
+	case messageQuery, messageContinuity, messageFounder:
 		m.nonce = r.GetUint32()
 	case messageEvidence:
 		m.nonce, m.evidence, m.absentNodes = r.GetUint32(), readEvidence(r), topology.GetNodes(r)
@@ -199,6 +203,10 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 	case messageContinuity:
 		if g := t.findGuard(m.group); g != nil && g.state == stateWaiting && g.nonce == m.nonce {
 			g.hasContinuousPeer = g.hasContinuousPeer || t.host.GetDescriptor(m.group).HasVoter(from)
+		}
+	case messageFounder:
+		if g := t.findGuard(m.group); g != nil && g.state == stateWaiting && g.nonce == m.nonce && !slices.Contains(g.founders, from) {
+			g.founders = append(g.founders, from)
 		}
 	case messageReturn:
 		t.recordReturn(m.returned)

@@ -30,6 +30,8 @@ type Config struct {
 	Logger          *slog.Logger
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
 	KnowsAllPeers func() bool
+	// PrecedesGroup, unless nil, reports that a bootstrap has created group after the start of this process.
+	PrecedesGroup func(group ident.GroupID) bool
 	// GenerationNonce identifies the node's generation, whose plan has declared LostNodes lost.
 	GenerationNonce uint64
 	LostNodes       []ident.NodeID

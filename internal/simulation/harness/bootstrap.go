@@ -39,7 +39,7 @@ func (b BootstrapNodes) FetchReport(id ident.NodeID) (bootstrap.Report, error) {
 	if !node.IsRunning() {
 		return bootstrap.Report{}, errNoAnswer
 	}
-	return bootstrap.Report{Plan: bootstrap.ReadPlan(node.GetLifecycle().GetState()),
+	return bootstrap.Report{Plan: node.process.bootstrap.ReadPlan(),
 		TopologyVersion: node.GetEngine().GetTopology().GetVersion(), KnowsAllPeers: node.knowsAllPeers()}, nil
 }
 
@@ -49,7 +49,7 @@ func (b BootstrapNodes) SendPlan(id ident.NodeID, plan bootstrap.Plan) error {
 	if !node.IsRunning() {
 		return errNoAnswer
 	}
-	return bootstrap.ApplyPlan(node.GetLifecycle(), plan)
+	return node.process.bootstrap.ApplyPlan(plan)
 }
 
 // RunRequests implements bootstrap.Nodes.

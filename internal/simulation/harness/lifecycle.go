@@ -58,6 +58,7 @@ func (n *Node) restartEngine() {
 	n.cluster.Tracef("node %d restarts its engine in phase %q", n.id, n.GetPhase())
 	n.disk.CompleteLog()
 	n.disk.CompleteStore()
+	previous := n.process
 	n.Crash(false)
-	n.Start()
+	n.startEngine(previous.lifecycle, previous.bootstrap)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -63,6 +64,7 @@ type process struct {
 	node        *Node
 	engine      *engine.Engine
 	lifecycle   *generation.Lifecycle
+	bootstrap   *bootstrap.Process
 	reportCache recovery.ReportCache
 	// inputs are the frames and link events that the next iteration of the loop delivers.
 	inputs []func()
@@ -113,19 +115,25 @@ func (n *Node) Start() {
 	if n.process != nil {
 		return
 	}
+	lifecycle := n.disk.OpenLifecycle(n.cluster.tokenRandom.Uint64)
+	n.startEngine(lifecycle, bootstrap.NewProcess(bootstrap.ProcessID(n.cluster.NewSequence()), lifecycle))
+}
+
+// startEngine takes the parts of a process that outlast its engines.
+func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bootstrap.Process) {
 	c := n.cluster
 	c.Tracef("node %d starts", n.id)
 	n.startTime = c.now
 	n.clock.monotonicOffset = c.DrawDuration(time.Hour) - n.clock.getElapsed()
 	p := &process{node: n, connections: make([]*connection, len(c.nodes)), hasParallelExecutors: c.random.IntN(4) != 0}
-	p.lifecycle = n.disk.OpenLifecycle(c.tokenRandom.Uint64)
+	p.lifecycle, p.bootstrap = lifecycle, bootstrapProcess
 	config := engine.Config{
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
 		Lifecycle: p.lifecycle, SetAside: n.disk, GetQueuedBytes: p.getUnwrittenBytes, ReadMachineLoad: n.readMachineLoad,
 		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, ReplicatedPrefixes: c.config.ReplicatedPrefixes,
-		OnCommit: c.config.OnCommit, Logger: n.newLogger(),
+		OnCommit: c.config.OnCommit, Logger: n.newLogger(), PrecedesGroup: bootstrapProcess.PrecedesGroup,
 	}
 	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
 	n.knownNodeCount, config.KnowsAllPeers = len(n.topology.Nodes), n.knowsAllPeers
