@@ -187,6 +187,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One old disk from just after `recover` served alone](bug-11-old-sole-voter.md)
 - [An export lacked commits, and `discard` deleted their only copy](bug-116-incomplete-export.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
+- [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)

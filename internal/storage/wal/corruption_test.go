@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,23 @@ func flipBit(offset int) func([]byte) []byte {
 
 func truncateAt(size int) func([]byte) []byte {
 	return func(data []byte) []byte { return data[:size] }
+}
+
+// clearFrom leaves a write unfinished, as a crash does in a file that has its length in advance.
+func clearFrom(offset int) func([]byte) []byte {
+	return func(data []byte) []byte {
+		clear(data[offset:])
+		return data
+	}
+}
+
+// truncateVersion1At leaves a write unfinished in a segment that grows with each frame.
+func truncateVersion1At(size int) func([]byte) []byte {
+	return func(data []byte) []byte {
+		byteOrder.PutUint32(data[8:], unreservedVersion)
+		putHeaderChecksum(data[:segmentHeaderSize])
+		return data[:size]
+	}
 }
 
 // checkDamagedLog expects a log that omits only what it reports as lost, and reports that until it is truncated.
@@ -115,10 +133,12 @@ func TestDamageToSyncedDataNamesFileAndOffset(t *testing.T) {
 func TestTornTailIsDiscarded(t *testing.T) {
 	crashed, _ := createFixture(t)
 	for name, modify := range map[string]func([]byte) []byte{
-		"header":        flipBit(fixtureLastFrameOffset + 10),
-		"middle block":  flipBit(fixtureLastFrameOffset + blockSize),
-		"short header":  truncateAt(fixtureLastFrameOffset + 10),
-		"short payload": truncateAt(fixtureLastFrameOffset + blockSize + 1),
+		"header":                     flipBit(fixtureLastFrameOffset + 10),
+		"middle block":               flipBit(fixtureLastFrameOffset + blockSize),
+		"short header":               clearFrom(fixtureLastFrameOffset + 10),
+		"short payload":              clearFrom(fixtureLastFrameOffset + blockSize + 1),
+		"short header in version 1":  truncateVersion1At(fixtureLastFrameOffset + 10),
+		"short payload in version 1": truncateVersion1At(fixtureLastFrameOffset + blockSize + 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := openLog(t, Options{FS: damageSegment(t, crashed, fixtureSegmentCount, modify)})
@@ -127,6 +147,40 @@ func TestTornTailIsDiscarded(t *testing.T) {
 			}
 			storagetest.RequireNoError(t, log.Close())
 		})
+	}
+}
+
+func TestTruncatedNewestSegmentIsDamage(t *testing.T) {
+	crashed, _ := createFixture(t)
+	const lastFrameEnd = fixtureLastFrameOffset + 3*blockSize
+	for size := blockSize; size <= lastFrameEnd; size += blockSize / 2 {
+		for _, size := range []int{size, size + 10} {
+			fs := damageSegment(t, crashed, fixtureSegmentCount, truncateAt(size))
+			checkDamagedLog(t, fs, formatSegmentName(fixtureSegmentCount), "valid records end")
+		}
+	}
+}
+
+func TestSegmentOfVersion1IsReplacedAtTheFirstWrite(t *testing.T) {
+	crashed, _ := createFixture(t)
+	fs := damageSegment(t, crashed, fixtureSegmentCount, truncateVersion1At(2*blockSize))
+	log := openLog(t, Options{FS: fs})
+	syncRecords(t, log, 1)
+	storagetest.RequireNoError(t, log.Close())
+	successor, err := readSegment(fs, testDirectory, fixtureSegmentCount+1)
+	if err != nil || successor.header.lacksReserve || log.GetDamage().Position != 0 {
+		t.Errorf("the successor is %+v with error %v and damage %v, expected an intact one of version %d", successor, err, log.GetDamage(), formatVersion)
+	}
+}
+
+// The file in testdata is the newest segment of createFixture.
+func TestSegmentOfVersion2StaysReadable(t *testing.T) {
+	data, err := os.ReadFile("testdata/version-2.wal")
+	storagetest.RequireNoError(t, err)
+	decoded, err := decodeSegment("version-2.wal", data)
+	storagetest.RequireNoError(t, err)
+	if decoded.getNextPosition() != fixtureRecordCount+1 || decoded.isTruncated || !bytes.Equal(decoded.records[0], makeRecord(decoded.header.firstPosition)) {
+		t.Errorf("the segment ends before position %d with isTruncated=%t, expected the records up to %d", decoded.getNextPosition(), decoded.isTruncated, fixtureRecordCount)
 	}
 }
 

@@ -13,12 +13,18 @@ import (
 )
 
 const (
-	formatVersion = 1
-	segmentMagic  = "FENCEWAL"
-	segmentSuffix = ".wal"
+	formatVersion = 2
+	// unreservedVersion is that of the segments without a reserve.
+	unreservedVersion = 1
+	segmentMagic      = "FENCEWAL"
+	segmentSuffix     = ".wal"
 
 	// blockSize aligns frames, so that a torn write cannot damage a synced frame.
 	blockSize = fsutil.BlockSize
+
+	// reserveSize bytes follow each frame, and are durable before it is written. So a crash never leaves a file that
+	// ends at or within a frame, and such a file has been truncated.
+	reserveSize = blockSize
 
 	segmentHeaderSize = 48
 	frameHeaderSize   = 48
@@ -52,6 +58,8 @@ type segmentHeader struct {
 	// salt is random. Frames repeat it, so that neither the earlier contents of a recycled file nor
 	// the bytes of a record can pass as a frame.
 	salt uint64
+	// lacksReserve is only decoded.
+	lacksReserve bool
 }
 
 func (h segmentHeader) encodeFields(block []byte) {
@@ -71,7 +79,8 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 	if !isHeaderChecksumValid(data[:segmentHeaderSize]) {
 		return segmentHeader{}, errors.New("segment header checksum mismatch")
 	}
-	if version := byteOrder.Uint32(data[8:]); version != formatVersion {
+	version := byteOrder.Uint32(data[8:])
+	if version != formatVersion && version != unreservedVersion {
 		return segmentHeader{}, fmt.Errorf("%w: format version is %d, expected %d", errors.ErrUnsupported, version, formatVersion)
 	}
 	return segmentHeader{
@@ -79,6 +88,7 @@ func decodeSegmentHeader(data []byte) (segmentHeader, error) {
 		oldestSequence: byteOrder.Uint64(data[20:]),
 		firstPosition:  storage.Position(byteOrder.Uint64(data[28:])),
 		salt:           byteOrder.Uint64(data[36:]),
+		lacksReserve:   version == unreservedVersion,
 	}, nil
 }
 

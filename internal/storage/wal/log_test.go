@@ -112,7 +112,7 @@ func TestCrashAtEachSyncKeepsAcknowledgedRecords(t *testing.T) {
 func TestOpenSyncsRecordsOfKilledProcess(t *testing.T) {
 	fs := createFS(t)
 	log := openLog(t, Options{FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData && len(storagetest.ReadFile(t, fs, operation.Path)) > blockSize {
+		if operation.Kind == errorfs.OpFileSyncData && bytes.Contains(storagetest.ReadFile(t, fs, operation.Path), makeRecord(1)) {
 			return errorfs.ErrInjected
 		}
 		return nil

@@ -28,7 +28,11 @@ func IsUnused(fs vfs.FS, directory string) (bool, error) {
 	names, err := fs.List(directory)
 	for _, name := range names {
 		info, err := fs.Stat(fs.PathJoin(directory, name))
-		if err != nil || info.Size() > blockSize || name != temporaryName && name != formatSegmentName(1) {
+		if err != nil || info.Size() > blockSize+reserveSize || name != temporaryName && name != formatSegmentName(1) {
+			return false, err
+		}
+		data, err := fsutil.ReadFile(fs, fs.PathJoin(directory, name))
+		if err != nil || slices.ContainsFunc(data[min(blockSize, len(data)):], func(b byte) bool { return b != 0 }) {
 			return false, err
 		}
 	}
@@ -54,6 +58,8 @@ func (w *writer) recoverSegments() error {
 		return err
 	case newest.isSealed:
 		return w.replaceNewestSegment(newestSequence+1, sequences)
+	case newest.isTruncated:
+		return w.replaceNewestSegment(newestSequence, sequences)
 	}
 	w.damage = newest.damage
 	w.live = []liveSegment{{sequence: newestSequence, firstPosition: newest.header.firstPosition}}
@@ -133,6 +139,7 @@ func (w *writer) resumeSegment(newest *segment) error {
 		return errors.Join(fmt.Errorf("sync write-ahead log segment %s: %w", path, err), file.Close())
 	}
 	w.file, w.salt, w.offset, w.nextPosition = file, newest.header.salt, newest.endOffset, newest.getNextPosition()
+	w.reservedLength, w.lacksReserve = 0, newest.header.lacksReserve
 	return nil
 }
 

@@ -18,6 +18,7 @@ type segment struct {
 	endOffset      int64    // end of the last valid frame
 	oldestSequence uint64   // as of the last valid frame
 	isSealed       bool
+	isTruncated    bool              // the file ends before the reserve of its last frame
 	damage         storage.LogDamage // the last invalid frame that has a successor
 }
 
@@ -69,7 +70,9 @@ func decodeSegment(path string, data []byte) (*segment, error) {
 			return nil, err
 		}
 		payload := data[offset+frameHeaderSize:]
-		if frame.payloadSize > uint64(len(payload)) || computeChecksum(payload[:frame.payloadSize]) != frame.payloadChecksum {
+		isIncomplete := frame.payloadSize > uint64(len(payload))
+		decoded.isTruncated = decoded.isTruncated || isIncomplete
+		if isIncomplete || computeChecksum(payload[:frame.payloadSize]) != frame.payloadChecksum {
 			continue
 		}
 		if err := decoded.addFrame(frame, payload[:frame.payloadSize]); err != nil {
@@ -77,6 +80,7 @@ func decodeSegment(path string, data []byte) (*segment, error) {
 		}
 		decoded.endOffset += int64(roundUpToBlock(frameHeaderSize + int(frame.payloadSize)))
 	}
+	decoded.isTruncated = !header.lacksReserve && (decoded.isTruncated || int64(len(data)) < decoded.endOffset+reserveSize)
 	return decoded, nil
 }
 

@@ -22,6 +22,8 @@ const (
 	spareLifetime = time.Minute
 	// A log writes asynchronously once it has filled 1/synchronousDivisor of a segment. The files of a short run stay small.
 	synchronousDivisor = 16
+	// Until then, a segment that is too short grows to reserveGrowthFactor times the length that it needs.
+	reserveGrowthFactor = 4
 )
 
 // liveSegment is a segment that Replay must read.
@@ -52,7 +54,11 @@ type writer struct {
 	salt         uint64
 	offset       int64
 	nextPosition storage.Position
-	// isAsynchronous reports that enableAsynchronousWrites applies to the open segment and to all later ones.
+	// reservedLength is a durable lower bound of the open segment's length.
+	reservedLength int64
+	// lacksReserve reports that the header of the open segment has unreservedVersion.
+	lacksReserve bool
+	// isAsynchronous reports that asynchronous writes apply to the open segment and to all later ones.
 	isAsynchronous bool
 }
 
@@ -66,7 +72,11 @@ func (w *writer) writeFrame(buffer *frameBuffer, truncated storage.Position, fla
 		oldestSequence: w.live[obsoleteCount].sequence,
 		flags:          flags,
 	})
-	if err := w.file.WriteAndSync(frame, w.offset); err != nil {
+	err := w.reserveLength(w.offset + int64(len(frame)) + reserveSize)
+	if err == nil {
+		err = w.file.WriteAndSync(frame, w.offset)
+	}
+	if err != nil {
 		return fmt.Errorf("write segment %s at offset %d: %w", w.getPath(w.getOpenSequence()), w.offset, err)
 	}
 	w.offset += int64(len(frame))
@@ -80,6 +90,24 @@ func (w *writer) writeFrame(buffer *frameBuffer, truncated storage.Position, fla
 	}
 	w.live = slices.Delete(w.live, 0, obsoleteCount)
 	return nil
+}
+
+// reserveLength makes the open segment durably at least minLength long. It extends the file by a hole, in few steps.
+func (w *writer) reserveLength(minLength int64) error {
+	if minLength <= w.reservedLength {
+		return nil
+	}
+	length := w.getFullLength()
+	if !w.isAsynchronous {
+		length = min(length, reserveGrowthFactor*minLength)
+	}
+	w.reservedLength = max(length, minLength)
+	return w.file.WriteAndSync(fsutil.AllocateAligned(blockSize), w.reservedLength-blockSize)
+}
+
+// getFullLength is above segmentSize, because the last frames of a segment end after that.
+func (w *writer) getFullLength() int64 {
+	return int64(roundUpToBlock(int(w.segmentSize + w.segmentSize/32)))
 }
 
 // countObsolete returns the number of closed segments whose records are all below truncated.
@@ -100,9 +128,9 @@ func (w *writer) addSpare(sequence uint64) {
 func (w *writer) maintainSegments(emptyBuffer *frameBuffer) error {
 	if !w.isAsynchronous && w.offset >= w.segmentSize/synchronousDivisor && w.fs == vfs.Default {
 		w.isAsynchronous = true
-		w.enableAsynchronousWrites(w.file)
+		w.file.EnableAsynchronousWrites(w.getFullLength())
 	}
-	if w.offset >= w.segmentSize {
+	if w.offset >= w.segmentSize || w.lacksReserve {
 		return w.rotateSegment(emptyBuffer)
 	}
 	if len(w.spares) == 0 || time.Now().Before(w.spares[0].expiry) {
@@ -126,6 +154,7 @@ func (w *writer) rotateSegment(emptyBuffer *frameBuffer) error {
 	err = errors.Join(w.writeFrame(emptyBuffer, 0, flagSealed), w.file.Close())
 	w.live = append(w.live, liveSegment{sequence: header.sequence, firstPosition: header.firstPosition})
 	w.file, w.salt, w.offset = file, header.salt, blockSize
+	w.reservedLength, w.lacksReserve = blockSize+reserveSize, false
 	return err
 }
 
@@ -153,11 +182,11 @@ func (w *writer) createSegment(header segmentHeader) (*fsutil.SyncedFile, error)
 		return nil, fmt.Errorf("create segment %s: %w", path, err)
 	}
 	if w.isAsynchronous {
-		w.enableAsynchronousWrites(file)
+		file.EnableAsynchronousWrites(w.getFullLength())
 	}
-	block := fsutil.AllocateAligned(blockSize)
-	header.encodeFields(block)
-	err = file.WriteAndSync(block, 0)
+	blocks := fsutil.AllocateAligned(blockSize + reserveSize)
+	header.encodeFields(blocks)
+	err = file.WriteAndSync(blocks, 0)
 	if err == nil {
 		err = w.fs.Rename(sourcePath, path)
 	}
@@ -168,11 +197,6 @@ func (w *writer) createSegment(header segmentHeader) (*fsutil.SyncedFile, error)
 		return nil, errors.Join(fmt.Errorf("create segment %s: %w", path, err), file.Close())
 	}
 	return file, nil
-}
-
-// enableAsynchronousWrites covers more than segmentSize, because the last frames of a segment end after it.
-func (w *writer) enableAsynchronousWrites(segment *fsutil.SyncedFile) {
-	segment.EnableAsynchronousWrites(int64(roundUpToBlock(int(w.segmentSize + w.segmentSize/32))))
 }
 
 func (w *writer) openFile(path string) (*fsutil.SyncedFile, error) {
