@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/cliflag"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
@@ -133,7 +134,7 @@ func prepareCommands(command *cobra.Command, hasStarted *bool) {
 func applyEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		if value := os.Getenv(name); value != "" && !flag.Changed && !cliflag.IsEnvironmentIgnored(flag) {
 			if setErr := errors.Join(flags.Set(flag.Name, value), flags.SetAnnotation(flag.Name, environmentAnnotation, []string{name})); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("environment variable %s: %w", name, setErr))
 			}

@@ -24,6 +24,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/orphan"
 	"github.com/galloway-freight/fencetx/internal/bench/probe"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
+	"github.com/galloway-freight/fencetx/internal/cliflag"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
 )
@@ -67,7 +68,8 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&o.replayPath, "replay", "", "JSON Lines `file` of operations to send instead of generated ones")
 	flags.StringVar(&o.historyPath, "history", "", "`file` to which every client operation is written as JSON Lines")
 	flags.StringVar(&o.reportPath, "report", "", "`file` to which the report is also written, as JSON")
-	flags.StringVar(&o.url, "url", "", "client `URL` of a node of a running cluster")
+	flags.StringVar(&o.url, "url", "", "client `URL` of a node of a running cluster, into which the command writes; FENCETX_URL is ignored")
+	cliflag.IgnoreEnvironment(flags.Lookup("url"))
 	o.credentials.AddFlags(flags)
 	flags.IntVar(&o.entryNodeCount, "entry-nodes", 0, "the most nodes of each site through which this process sends (default all that host one of its coordinators)")
 	flags.IntVar(&o.generatorCount, "generators", 0, "number of processes with --join that send the scheduled traffic in place of this one")

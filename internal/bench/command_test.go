@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/cli"
@@ -122,6 +125,20 @@ func TestSameSeedVerifiesTwiceOnOneCluster(t *testing.T) {
 		if getSuccessCount(result, "book") == 0 || len(result.Operations) != 1 {
 			t.Errorf("operations = %+v, expected only bookings", result.Operations)
 		}
+	}
+}
+
+func TestEnvironmentDoesNotSelectTheCluster(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	defer server.Close()
+	t.Setenv("FENCETX_URL", server.URL)
+	runScenario(t, "--scenario plain --duration 1s")
+	if count := requestCount.Load(); count > 0 {
+		t.Errorf("the server of FENCETX_URL received %d requests, expected none", count)
 	}
 }
 
