@@ -33,8 +33,11 @@ const MaxRequestBytes = 4 << 20
 // maxValueCount exceeds the number of hold IDs that fit MaxRequestBytes.
 const maxValueCount = 1 << 18
 
-// DefaultTimeout bounds the retries of a request whose caller set no timeout.
+// DefaultTimeout bounds the retries of a request whose caller set no timeout. The waitMs of ReadChanges is added to it.
 const DefaultTimeout = 10 * time.Second
+
+// maxFeedWait is the limit of fencetx.FeedRequest.Wait.
+const maxFeedWait = time.Minute
 
 // dashboardDescription gives the dashboard the names of freight records and the booking form.
 //
@@ -68,8 +71,10 @@ func Mount(mux *http.ServeMux, client *fencetx.Client) {
 // interceptRequest applies DefaultTimeout and gives each error its code and retry class.
 func interceptRequest(ctx context.Context, request proto.Message, invoke func(context.Context) error) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		changes, _ := request.(*freightv1.ReadChangesRequest)
+		wait := min(time.Duration(changes.GetWaitMs())*time.Millisecond, maxFeedWait)
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout)
+		ctx, cancel = context.WithTimeout(ctx, DefaultTimeout+wait)
 		defer cancel()
 	}
 	if err := checkPayment(request); err != nil {

@@ -12,7 +12,7 @@ import { Lifecycle } from "./lifecycle.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { copyLookup, copyRange, type Lookup, type Range } from "./query.js";
 import { Renewer } from "./renewer.js";
-import { checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
+import { addWaitToTimeout, checkOptionNames, runWithRetries, type RetryOptions, type RetryPolicy } from "./retry.js";
 import { watchSignal } from "./signal.js";
 import { Transaction } from "./transaction.js";
 import { checkString, copyRequest, type MessageCheck } from "./validation.js";
@@ -172,7 +172,7 @@ export class Client {
     const selection = { cursor, afterTimestamp, partition, partitionCount, limit, waitMs };
     checkOptionNames(options, Object.keys(selection));
     const request = { ...selection, topics: topics.map(({ name }) => name) };
-    return (await runWithRetries({ effect: "none" }, options, (attempt) => this.#channel.sendRequest(method.readFeed, request, attempt))).message;
+    return (await runWithRetries({ effect: "none" }, addWaitToTimeout(options, waitMs), (attempt) => this.#channel.sendRequest(method.readFeed, request, attempt))).message;
   }
 
   /**

@@ -37,6 +37,7 @@ export interface RetryPolicy {
 }
 
 const defaultTimeoutMs = 30_000;
+const maxFeedWaitMs = 60_000;
 /** Node.js's timers overflow at 2^31 ms. */
 const maxTimeoutMs = 2_000_000_000;
 /** An attempt with less time would usually end in a timeout, whose outcome may be unknown. */
@@ -172,4 +173,9 @@ export function checkOptionNames(options: RetryOptions, otherNames: string[]): v
   if (unknownName !== undefined) {
     throw new FencetxError("invalid_argument", `option ${unknownName} is unknown; expected one of ${knownNames.join(", ")}`);
   }
+}
+
+/** addWaitToTimeout returns options whose default timeout starts after waitMs, for which a node may hold the request. */
+export function addWaitToTimeout<Options extends { timeoutMs?: number }>(options: Options, waitMs = 0): Options {
+  return { ...options, timeoutMs: options.timeoutMs ?? defaultTimeoutMs + (waitMs > 0 ? Math.min(waitMs, maxFeedWaitMs) : 0) };
 }

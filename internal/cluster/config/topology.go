@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 )
 
@@ -131,6 +132,9 @@ func (t *Topology) setCoordinatorCounts(stored *Cluster) {
 func (t *Topology) validateNodes() error {
 	if t.ListenHost != "" && !isHost(t.ListenHost) {
 		return fmt.Errorf("listen-host is %q; expected a host name or an IP address, without a port", t.ListenHost)
+	}
+	if err := durablefile.CheckLocalPath(t.DataDirectory); err != nil {
+		return fmt.Errorf("data-dir: %w", err)
 	}
 	if validity := t.ServerCertificateValidity.Duration; validity != 0 && (validity < time.Second || validity > certs.MaxServerValidity) {
 		return fmt.Errorf("server-certificate-validity %s is outside the range 1s to %s", validity, certs.MaxServerValidity)

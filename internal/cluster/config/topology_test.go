@@ -41,6 +41,20 @@ sites = [{name = "a", hosts = ["x"]}, {name = "b", hosts = ["x"]}, {name = "c", 
 	}
 }
 
+func TestTopologyRefusesURLAsDataDirectory(t *testing.T) {
+	const text = `cluster-id = "test"
+data-dir = "nfs://filer/fencetx"
+sites = [{name = "a", hosts = ["x"]}, {name = "b", hosts = ["y"]}, {name = "c", hosts = ["z"]}]
+`
+	path := filepath.Join(t.TempDir(), "topology.toml")
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadTopology(path, nil); err == nil || !strings.Contains(err.Error(), "data-dir: nfs://... is a URL") {
+		t.Errorf("the error is %v, expected a refusal of data-dir", err)
+	}
+}
+
 func TestNewSitesHaveFewCoordinatorsAndStoredSitesKeepTheirs(t *testing.T) {
 	const text = `cluster-id = "test"
 sites = [{name = "a", hosts = ["p", "p"]}, {name = "b", hosts = ["q", "q", "r"]}, {name = "c", hosts = ["s", "t", "u", "v"]},
