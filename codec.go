@@ -55,11 +55,11 @@ func newCodec[T any]() codec[T] {
 	}
 	if result, ok := newMethodCodec[T](appendBinary, unmarshalBinary); ok {
 		checkBinaryReceiver(reflect.TypeFor[T]())
-		return result.addEmbeddingCheck()
+		return result.addRoundTripCheck()
 	}
 	if result, ok := newMethodCodec[T](lossless.AppendProto, lossless.UnmarshalProto); ok {
 		result.canonicalize = result.reencodeValue
-		return result.addEmbeddingCheck()
+		return result.addRoundTripCheck()
 	}
 	compiled := lossless.NewJSONCodec[T]()
 	return codec[T]{encode: compiled.AppendValue, decode: compiled.UnmarshalValue, canonicalize: lossless.CanonicalizeJSON[T]}.addJSONCheck()
@@ -108,17 +108,18 @@ func checkBinaryReceiver(valueType reflect.Type) {
 	}
 }
 
-// addEmbeddingCheck returns c with an encode that fails if a promoted method omits a field of T.
-func (c codec[T]) addEmbeddingCheck() codec[T] {
-	if !lossless.HasEmbeddedField(reflect.TypeFor[T]()) {
-		return c
+// uncheckedPackages have the messages of the engine and of freight. No application can declare one with these
+// encodings, some have fields for their sender alone, and a booking would decode each of its messages twice.
+var uncheckedPackages = []string{"github.com/galloway-freight/fencetx/freight", "github.com/galloway-freight/fencetx/internal/rpc"}
+
+// addRoundTripCheck returns c with an encode that fails unless its result decodes to the same value.
+func (c codec[T]) addRoundTripCheck() codec[T] {
+	namedType := reflect.TypeFor[T]()
+	if namedType.Kind() == reflect.Pointer {
+		namedType = namedType.Elem()
 	}
-	encode := c.encode
-	c.encode = func(buffer []byte, value *T) ([]byte, error) {
-		if err := lossless.CheckEmbedding(value); err != nil {
-			return buffer, err
-		}
-		return encode(buffer, value)
+	if !slices.Contains(uncheckedPackages, namedType.PkgPath()) {
+		c.encode = lossless.AddRoundTripCheck(c.encode, c.decode)
 	}
 	return c
 }
@@ -153,7 +154,8 @@ func newMethodCodec[T, Methods any](encode func([]byte, Methods) ([]byte, error)
 	return codec[T]{
 		encode: func(buffer []byte, value *T) ([]byte, error) {
 			if any(*value) == any(zero) {
-				return encode(buffer, any(newElement()).(Methods))
+				return buffer, fmt.Errorf("the value is a nil %T, which would arrive as a pointer to a zero value; "+
+					"put an optional value in a field of a struct", zero)
 			}
 			return encode(buffer, any(*value).(Methods))
 		},

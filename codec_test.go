@@ -57,9 +57,6 @@ func TestCodecSelection(t *testing.T) {
 	if decoded := checkCodec(t, &binaryPoint{0x4142}, "AB"); decoded.X != 0x4142 {
 		t.Errorf("binary pointer decoded as %v", decoded)
 	}
-	if decoded := checkCodec(t, (*binaryPoint)(nil), "\x00\x00"); decoded.X != 0 {
-		t.Errorf("nil binary pointer decoded as %v", decoded)
-	}
 	if decoded := checkCodec(t, wrapperspb.String("a"), "\n\x01a"); decoded.Value != "a" {
 		t.Errorf("protobuf message decoded as %v", decoded)
 	}
@@ -113,6 +110,12 @@ func (p labelledPoint) AppendBinary(buffer []byte) ([]byte, error) {
 	return p.binaryPoint.AppendBinary(append(buffer, p.Label...))
 }
 
+func (p *labelledPoint) UnmarshalBinary(data []byte) error {
+	labelLength := max(len(data)-2, 0)
+	p.Label = string(data[:labelLength])
+	return p.binaryPoint.UnmarshalBinary(data[labelLength:])
+}
+
 func getEncodingError[T any](value T) error {
 	_, err := newCodec[T]().encode(nil, &value)
 	return err
@@ -152,7 +155,7 @@ func TestCodecDropsField(t *testing.T) {
 		"embedded struct":        {getEncodingError(map[int]struct{ leg }{1: {leg{1}}}), ""},
 		"promoted binary method": {getEncodingError(datedAmount{now, 5}), "field Amount is omitted"},
 		"promoted to a pointer":  {getEncodingError(&struct{ datedAmount }{datedAmount{now, 5}}), "Amount is omitted"},
-		"promoted JSON method":   {getEncodingError(map[int]any{1: datedAmount{now, 5}}), "Amount is omitted"},
+		"promoted JSON method":   {getEncodingError(map[int]any{1: datedAmount{now, 5}}), `field ["1"] has a fencetx.datedAmount in an interface`},
 		"promoted protobuf method": {getEncodingError(struct {
 			*wrapperspb.StringValue
 			Amount int

@@ -41,20 +41,25 @@ type Procedure[In, Out any] struct {
 // A value arrives unchanged, or the call fails and names the field. The receiver ignores a field that it lacks
 // only if that field is zero.
 //
-// The sender refuses:
+// Unless a value has only structs, slices, pointers, strings, numbers and booleans without methods, the sender decodes
+// what it has encoded, and refuses any difference. It also refuses a nil pointer with the binary or protobuf encoding.
+// These are no differences:
 //
-//   - text that is not UTF-8, a pointer to a nil value, a time whose zone offset has seconds, and a big.Float that
-//     needs more than 64 bits;
-//   - in an any, an integer above 2^53, a []byte, and a type with its own encoding, such as time.Time;
-//   - a field that is not zero and that its encoding would omit: an unexported one, one beside an embedded time.Time,
-//     one that omitzero drops by its method IsZero, or an embedded pointer whose fields are all omitted.
+//   - a field tagged json:"-", in any encoding. Tag an unexported cache in that way;
+//   - an empty slice or map for a nil one or the reverse, and the text null for a nil json.RawMessage;
+//   - a value that the method Equal or Cmp of a type with its own encoding reports as equal, a time with the same
+//     instant, and a big.Float with the same decimal digits;
+//   - in an any, a float64 with the same digits for a number, but for no integer above 2^53, a []any for a list, a
+//     map[string]any for a map or a struct, and the target for a pointer.
+//
+// A type that Go can only encode is not compared. It suits an output for other languages, and a Go receiver refuses it.
 //
 // The receiver refuses:
 //
 //   - a repeated field, and an unknown field that is not zero. Zero is null, false, 0, "", [], the zero time, an object
 //     of those, or an unset protobuf field. Tag an added field omitzero if its zero value has another encoding;
 //   - null for a number, a boolean or an element that cannot be nil. A string or struct field that is null is zero;
-//   - an array of another length, two spellings of one map key, an integer that a float would round, and a field that
+//   - an array of another length, two spellings of one map key, an integer that its field would round or truncate, and a field that
 //     the UnmarshalJSON of an embedded type drops.
 func NewProcedure[In, Out any](name string) *Procedure[In, Out] {
 	if err := keyspace.CheckName("procedure name", name); err != nil {

@@ -183,8 +183,11 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A lost descriptor or topology made a node discard intact replicas](bug-09-damaged-descriptor-deletes-replica.md)
 - [A recovered group accepted its next loss by itself](bug-10-sole-voter-accepts-own-loss.md)
 - [The client's own repeat overwrote a later acknowledged write](bug-102-late-copy-of-a-repeated-run.md)
+- [1,250 cents committed as 125,000](bug-103-values-change-in-transit.md)
+- [`bench` wrote into the cluster of `FENCETX_URL`](bug-107-bench-uses-environment-url.md)
 - [Errors that a retry would cure were called final](bug-109-curable-errors-called-final.md)
 - [One old disk from just after `recover` served alone](bug-11-old-sole-voter.md)
+- [An equal repeat got `idempotency_key_reused`](bug-110-quoted-zero-in-key-digest.md)
 - [An export lacked commits, and `discard` deleted their only copy](bug-116-incomplete-export.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
@@ -194,6 +197,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
+- [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)
 - [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
 - [`identity.json.tmp` alone makes a node delete its log and store](bug-17-pending-identity-deletes-data.md)
 - [A stale mirror replaces the intact manifest](bug-18-stale-mirror-replaces-manifest.md)

@@ -54,13 +54,19 @@ func canonicalizeGeneral(data []byte, valueType reflect.Type) ([]byte, *EarlierF
 		return data, nil
 	}
 	remover := zeroRemover{removed: map[string]bool{}}
-	remover.removeZeroMembers(tree, valueType)
+	canonical := remover.encodeCanonical(tree, valueType)
+	return canonical, &EarlierForms{ZeroMembers: slices.Sorted(maps.Keys(remover.removed)), data: data, canonical: canonical, valueType: valueType}
+}
+
+// encodeCanonical changes tree, which is the parsed encoding of a valueType.
+func (s zeroRemover) encodeCanonical(tree any, valueType reflect.Type) []byte {
+	s.removeZeroMembers(tree, valueType)
 	canonical := encodeTree(tree)
-	if getPlan(valueType).hasEmbeddedPointer {
-		// No form of EarlierForms.SearchCanonicals ends so.
+	if getPlan(valueType).hasEmbeddedPointer && !s.keepsEmpty() {
+		// No form that keeps empty lists ends so.
 		canonical = append(canonical, 0)
 	}
-	return canonical, &EarlierForms{ZeroMembers: slices.Sorted(maps.Keys(remover.removed)), data: data, canonical: canonical, valueType: valueType}
+	return canonical
 }
 
 func parseTree(data []byte) (tree any, isValid bool) {
@@ -77,11 +83,15 @@ func encodeTree(tree any) []byte {
 type zeroRemover struct {
 	// removed, unless nil, receives the text of each removed member.
 	removed map[string]bool
-	// keepsEmpty is nil except in EarlierForms.SearchCanonicals. It decides whether a list or map without elements is present.
-	keepsEmpty func(isEmpty bool) bool
-	// hasZeroEmbedded accompanies keepsEmpty. It becomes true if an embedded pointer is nil or has only zero and empty members.
+	// keepsMember is nil except in the searches of EarlierForms. It decides whether a zero member that an earlier form has
+	// kept is present. isInInput tells a member of the input from one that the form would add.
+	keepsMember func(field *jsonField, isInInput bool) bool
+	// hasZeroEmbedded, unless nil, selects the form that kept empty lists and maps, and ignored embedded pointers. It becomes
+	// true if an embedded pointer is nil or has only zero and empty members.
 	hasZeroEmbedded *bool
 }
+
+func (s zeroRemover) keepsEmpty() bool { return s.hasZeroEmbedded != nil }
 
 // removeZeroMembers changes tree, which is the parsed encoding of a valueType.
 func (s zeroRemover) removeZeroMembers(tree any, valueType reflect.Type) {
@@ -108,9 +118,9 @@ func (s zeroRemover) removeZeroMembers(tree any, valueType reflect.Type) {
 	}
 }
 
-// iterateMembers sorts the members if keepsEmpty is set, because that function identifies a choice by its index.
+// iterateMembers sorts the members if keepsMember is set, because that function identifies a choice by its index.
 func (s zeroRemover) iterateMembers(object map[string]any) iter.Seq2[string, any] {
-	if s.keepsEmpty == nil {
+	if s.keepsMember == nil {
 		return maps.All(object)
 	}
 	return func(yield func(string, any) bool) {
@@ -133,10 +143,14 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 			s.removeZeroMembers(member, memberType)
 		}
 		text := getZeroText(member, memberType)
-		if text == nil && s.keepsEmpty != nil {
+		wasKept := s.keepsEmpty() && field != nil && isEmptyTree(member, memberType)
+		if text == nil && field != nil && isEncodedZero(member, memberType, field.isQuoted()) {
+			text, wasKept = encodeTree(member), s.keepsMember != nil
+		}
+		if text == nil && s.keepsEmpty() {
 			nonzero = append(nonzero, field)
 		}
-		if text == nil || s.keepsEmpty != nil && field != nil && isEmptyTree(member, memberType) && s.keepsEmpty(true) {
+		if text == nil || wasKept && s.keepsMember(field, true) {
 			kept = append(kept, field)
 			continue
 		}
@@ -145,32 +159,39 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 		}
 		delete(object, name)
 	}
-	if s.keepsEmpty != nil {
-		s.addEmptyFields(object, info, kept, nonzero)
-		return
-	}
-	for _, name := range embeddedPointers {
-		for ; name != ""; name = name[:strings.LastIndexByte(name, 0)] {
-			object[name] = true
+	if !s.keepsEmpty() {
+		for _, name := range embeddedPointers {
+			for ; name != ""; name = name[:strings.LastIndexByte(name, 0)] {
+				object[name] = true
+			}
 		}
+	}
+	if s.keepsMember != nil {
+		s.addZeroFields(object, info, kept, nonzero)
 	}
 }
 
-// addEmptyFields adds the lists and maps that s.keepsEmpty selects, unless their fields are in kept.
-// nonzero is kept without the empty ones.
-func (s zeroRemover) addEmptyFields(object map[string]any, info *typeInfo, kept, nonzero []*jsonField) {
+// addZeroFields adds the members that s.keepsMember selects, unless their fields are in kept.
+// nonzero is kept without the zero and empty ones.
+func (s zeroRemover) addZeroFields(object map[string]any, info *typeInfo, kept, nonzero []*jsonField) {
 	for _, field := range info.fields {
 		provesAllocation := func(other *jsonField) bool {
 			return other != nil && strings.HasPrefix(other.embeddedPointer+"\x00", field.embeddedPointer+"\x00")
 		}
-		if field.omission == "" && field.embeddedPointer != "" && !slices.ContainsFunc(nonzero, provesAllocation) {
+		if s.keepsEmpty() && field.omission == "" && field.embeddedPointer != "" && !slices.ContainsFunc(nonzero, provesAllocation) {
 			*s.hasZeroEmbedded = true
 		}
-		if field.omission != "" || slices.Contains(kept, field) {
+		// A member would allocate its embedded pointer.
+		isUnderNil := !s.keepsEmpty() && field.embeddedPointer != "" && object[field.embeddedPointer] == nil
+		if field.omission != "" || isUnderNil || slices.Contains(kept, field) {
 			continue
 		}
-		if empty := getEmptyTree(field.Type); empty != nil && s.keepsEmpty(false) {
-			object[field.memberName] = empty
+		zero := field.getEncodedZero()
+		if zero == nil && s.keepsEmpty() {
+			zero = getEmptyTree(field.Type)
+		}
+		if zero != nil && s.keepsMember(field, false) {
+			object[field.memberName] = zero
 		} else if field.Type.Kind() == reflect.Struct {
 			nested := map[string]any{}
 			s.removeZeroMembers(nested, field.Type)
@@ -179,6 +200,41 @@ func (s zeroRemover) addEmptyFields(object map[string]any, info *typeInfo, kept,
 			}
 		}
 	}
+}
+
+// isEncodedZero reports a zero that getZeroText does not know, and that earlier canonical forms have therefore kept:
+// one in quotes, or an object or a list that a method decodes.
+func isEncodedZero(member any, memberType reflect.Type, isQuoted bool) bool {
+	var text []byte
+	switch value := member.(type) {
+	case string:
+		if !isQuoted || value == "null" {
+			return false
+		}
+		text = []byte(value)
+	case map[string]any, []any:
+		if !getTypeInfo(memberType).hasUnmarshaler {
+			return false
+		}
+		text = encodeTree(member)
+	default:
+		return false
+	}
+	decoded := reflect.New(memberType)
+	return json.Unmarshal(text, decoded.Interface()) == nil && decoded.Elem().IsZero()
+}
+
+// computeEncodedZero returns the parsed member that Go encodes for the zero of field, if only isEncodedZero knows it, or nil.
+func computeEncodedZero(field *jsonField) any {
+	text, _ := marshalJSON(reflect.New(field.Type).Elem()) // After an error member is nil.
+	member, _ := parseTree(text)
+	if field.isQuoted() && !getTypeInfo(field.Type).hasPointerMarshaler {
+		member = string(text)
+	}
+	if !isEncodedZero(member, field.Type, field.isQuoted()) || getZeroText(member, field.Type) != nil {
+		return nil
+	}
+	return member
 }
 
 // getEmptyTree returns the parsed encoding of a list or map of valueType without elements, or nil for another type.

@@ -72,13 +72,13 @@ func TestValueArrivesUnchangedOrNamesItsField(t *testing.T) {
 		refusedField string
 	}{
 		{variedInput{Payment: &defaultedPayment{CurrencyDefaults{"USD"}, 500}}, "Payment.Amount"},
-		{variedInput{Name: rawText{"M\xfcller"}}, "Name"},
+		{variedInput{Name: rawText{"M\xfcller"}}, "Name.text"},
 		{variedInput{Time: time.Unix(0, 0).In(time.FixedZone("", -2670))}, "Time"},
 		{variedInput{Untyped: []byte("abc")}, "Untyped"},
 		{variedInput{Untyped: []any{time.Unix(0, 0).UTC()}}, "Untyped[0]"},
 		{variedInput{Patch: new(*int)}, "Patch"},
-		{variedInput{Price: money{0, "EUR"}}, "Price"},
-		{variedInput{OptionalLimit: &OptionalLimit{}}, "Maximum"},
+		{variedInput{Price: money{0, "EUR"}}, "Price.Currency"},
+		{variedInput{OptionalLimit: &OptionalLimit{}}, "OptionalLimit"},
 		{variedInput{Precise: new(big.Float).SetPrec(100).Quo(big.NewFloat(1), big.NewFloat(3))}, "Precise"},
 		{variedInput{OptionalLimit: &OptionalLimit{1}, Price: money{1, "EUR"}, Quoted: 5}, ""},
 		{variedInput{Payment: &defaultedPayment{CurrencyDefaults{"USD"}, 0}, Name: rawText{"Müller"}, Time: time.Unix(0, 0).UTC(),

@@ -122,24 +122,58 @@ type CanonicalSearch struct {
 }
 
 // SearchCanonicals looks for a recorded form among those that equal inputs had while the canonical form kept empty lists
-// and maps, and ignored embedded pointers. It tries the input's own form, and then every choice between nil and empty.
-// A hit is inconclusive if an embedded pointer is nil or zero, and a miss if a bound ended the search.
+// and maps and the zeros of isEncodedZero, and ignored embedded pointers. A hit is inconclusive if an embedded pointer is
+// nil or zero, and a miss if a bound ended the search.
 func (f *EarlierForms) SearchCanonicals(isRecorded func(canonical []byte) bool) CanonicalSearch {
 	var hasZeroEmbedded bool
-	matchesForm := func(keepsEmpty func(isEmpty bool) bool) bool {
+	search := f.searchForms(zeroRemover{hasZeroEmbedded: &hasZeroEmbedded}, isRecorded)
+	search.IsConclusive = search.IsConclusive && (!search.IsFound || !hasZeroEmbedded)
+	return search
+}
+
+// SearchEncodedZeros is SearchCanonicals for the form that differed from today's only by the zeros of isEncodedZero.
+func (f *EarlierForms) SearchEncodedZeros(isRecorded func(canonical []byte) bool) CanonicalSearch {
+	return f.searchForms(zeroRemover{}, isRecorded)
+}
+
+// searchForms tries the input's own form and the one with all members, then every choice of fields, as versions of a type
+// differ, and last every choice of single members.
+func (f *EarlierForms) searchForms(remover zeroRemover, isRecorded func(canonical []byte) bool) CanonicalSearch {
+	hasChoice := false
+	matchesForm := func(keepsMember func(field *jsonField, isInInput bool) bool) bool {
 		tree, _ := parseTree(f.data)
-		zeroRemover{hasZeroEmbedded: &hasZeroEmbedded, keepsEmpty: keepsEmpty}.removeZeroMembers(tree, f.valueType)
-		return isRecorded(encodeTree(tree))
+		remover.keepsMember = keepsMember
+		return isRecorded(remover.encodeCanonical(tree, f.valueType))
 	}
-	isFound := matchesForm(func(isEmpty bool) bool { return isEmpty })
+	isFound := matchesForm(func(_ *jsonField, isInInput bool) bool { hasChoice = true; return isInInput })
+	if isFound || !hasChoice || matchesForm(func(*jsonField, bool) bool { return true }) {
+		return CanonicalSearch{IsFound: hasChoice || isFound, IsConclusive: true}
+	}
+	maxCount := min(maxEarlierForms, maxEarlierBytes/len(f.data))
+	search := searchChoices(maxCount, func(getChoice func() bool) bool {
+		isKept := map[*jsonField]bool{}
+		return matchesForm(func(field *jsonField, _ bool) bool {
+			if _, isChosen := isKept[field]; !isChosen {
+				isKept[field] = getChoice()
+			}
+			return isKept[field]
+		})
+	})
+	if search.IsFound {
+		return search
+	}
+	return searchChoices(maxCount, func(getChoice func() bool) bool {
+		return matchesForm(func(*jsonField, bool) bool { return getChoice() })
+	})
+}
+
+// searchChoices calls matches with each sequence of results of getChoice, at most maxCount times.
+func searchChoices(maxCount int, matches func(getChoice func() bool) bool) CanonicalSearch {
 	// choices is a path in the tree of choices, which the loop visits depth first.
 	var choices []bool
-	for remainingCount := min(maxEarlierForms, maxEarlierBytes/len(f.data)); !isFound; remainingCount-- {
-		if remainingCount == 0 {
-			return CanonicalSearch{}
-		}
+	for range maxCount {
 		choiceCount := 0
-		isFound = matchesForm(func(bool) bool {
+		isFound := matches(func() bool {
 			if choiceCount == len(choices) {
 				choices = append(choices, false)
 			}
@@ -149,10 +183,10 @@ func (f *EarlierForms) SearchCanonicals(isRecorded func(canonical []byte) bool) 
 		for len(choices) > 0 && choices[len(choices)-1] {
 			choices = choices[:len(choices)-1]
 		}
-		if len(choices) == 0 {
-			break
+		if isFound || len(choices) == 0 {
+			return CanonicalSearch{IsFound: isFound, IsConclusive: true}
 		}
 		choices[len(choices)-1] = true
 	}
-	return CanonicalSearch{IsFound: isFound, IsConclusive: !isFound || !hasZeroEmbedded}
+	return CanonicalSearch{}
 }

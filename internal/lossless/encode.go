@@ -2,19 +2,15 @@
 package lossless
 
 import (
-	"bytes"
-	"cmp"
-	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"reflect"
 	"slices"
 	"strings"
 	"unicode/utf8"
 	"unsafe"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // maxExactInteger is the bound of the integers that a float64 represents exactly.
@@ -43,74 +39,11 @@ func prependPath(element string, err error) error {
 	return err
 }
 
-// marshalFunc calls an encoding method of pointer. It returns errors.ErrUnsupported if there is none.
-type marshalFunc func(pointer any) ([]byte, error)
-
-func marshalAsText(pointer any) ([]byte, error) {
-	switch marshaler := pointer.(type) {
-	case json.Marshaler:
-		return marshaler.MarshalJSON()
-	case encoding.TextMarshaler:
-		return marshaler.MarshalText()
-	}
-	return nil, errors.ErrUnsupported
-}
-
-func marshalAsBinary(pointer any) ([]byte, error) {
-	switch marshaler := pointer.(type) {
-	case encoding.BinaryAppender:
-		return marshaler.AppendBinary(nil)
-	case proto.Message:
-		return AppendProto(nil, marshaler)
-	}
-	return nil, errors.ErrUnsupported
-}
-
 // HasEmbeddedField reports whether valueType is, or points to, a struct that may have promoted methods.
 func HasEmbeddedField(valueType reflect.Type) bool {
 	valueType = dereferenceType(valueType)
 	return valueType.Kind() == reflect.Struct &&
 		slices.ContainsFunc(reflect.VisibleFields(valueType), func(field reflect.StructField) bool { return field.Anonymous })
-}
-
-// CheckEmbedding fails if the binary or protobuf encoding of *pointer is that of an embedded field alone.
-func CheckEmbedding(pointer any) error {
-	return checkPromotion(reflect.Indirect(reflect.ValueOf(pointer).Elem()), marshalAsBinary)
-}
-
-// checkPromotion compares encodings, because reflection does not tell a promoted method from a declared one.
-func checkPromotion(value reflect.Value, marshal marshalFunc) error {
-	if value.Kind() != reflect.Struct {
-		return nil
-	}
-	for index := range value.NumField() {
-		embeddedField := value.Type().Field(index)
-		if !embeddedField.Anonymous {
-			continue
-		}
-		value = getAddress(value).Elem()
-		embedded := reflect.Indirect(value.Field(index))
-		if !embedded.IsValid() || !hasSameEncoding(embedded, value, marshal) {
-			continue
-		}
-		for field, fieldValue := range value.Fields() {
-			if field.Index[0] != index && !isExcluded(field) && !fieldValue.IsZero() {
-				return &fieldError{[]string{"." + field.Name}, fmt.Sprintf(
-					"is omitted by the encoding method of the embedded %s; give that field a name", embeddedField.Type)}
-			}
-		}
-		return prependPath("."+embeddedField.Name, checkPromotion(embedded, marshal))
-	}
-	return nil
-}
-
-func hasSameEncoding(embedded, outer reflect.Value, marshal marshalFunc) bool {
-	embeddedData, err := marshal(getAddress(embedded).Interface())
-	if err != nil {
-		return false
-	}
-	outerData, err := marshal(getAddress(outer).Interface())
-	return err == nil && bytes.Equal(embeddedData, outerData)
 }
 
 // getAddress returns a pointer to value or to a copy. Its methods are callable also for an unexported embedded field.
@@ -123,89 +56,6 @@ func getAddress(value reflect.Value) reflect.Value {
 	return pointer
 }
 
-// checkJSONValue fails for a part of value that encoding/json drops or changes. value has no cycle. isUntyped
-// reports that it is inside an interface, where a number decodes as a float64.
-func checkJSONValue(value reflect.Value, isUntyped bool) error {
-	if !value.IsValid() {
-		return nil
-	}
-	info := getTypeInfo(value.Type())
-	if info.hasMarshaler || info.hasPointerMarshaler && value.CanAddr() {
-		return checkMarshaler(value, isUntyped)
-	}
-	switch value.Kind() {
-	case reflect.String:
-		if !utf8.ValidString(value.String()) {
-			return &fieldError{problem: fmt.Sprintf("has the string %.64q, which is not valid UTF-8", value.String())}
-		}
-	case reflect.Pointer, reflect.Interface:
-		if target := value.Elem(); value.Kind() == reflect.Pointer && isNilable(target.Kind()) && target.IsNil() {
-			return &fieldError{problem: fmt.Sprintf("points to a nil %s, and would arrive as a nil pointer", target.Type())}
-		}
-		return checkJSONValue(value.Elem(), isUntyped || value.Kind() == reflect.Interface)
-	case reflect.Slice, reflect.Array:
-		return checkJSONList(value, isUntyped)
-	case reflect.Map:
-		for key, element := range value.Seq2() {
-			if err := cmp.Or(checkJSONValue(key, false), checkJSONValue(element, isUntyped)); err != nil {
-				return prependPath(fmt.Sprintf("[%.64q]", fmt.Sprint(key)), err)
-			}
-		}
-	case reflect.Struct:
-		return checkJSONStruct(value, info, isUntyped)
-	default:
-		if isUntyped && isLargeInteger(value) {
-			return &fieldError{problem: fmt.Sprintf("has the integer %v in an interface, which rounds it to a float64", value)}
-		}
-	}
-	return nil
-}
-
-func isLargeInteger(value reflect.Value) bool {
-	if value.CanInt() {
-		return value.Int() > maxExactInteger || value.Int() < -maxExactInteger
-	}
-	return value.CanUint() && value.Uint() > maxExactInteger
-}
-
-func checkJSONList(list reflect.Value, isUntyped bool) error {
-	if list.Type().Elem().Kind() == reflect.Uint8 {
-		if isUntyped && list.Kind() == reflect.Slice && !list.IsNil() {
-			return newUntypedError(list.Type())
-		}
-		return nil
-	}
-	for index := range list.Len() {
-		if err := checkJSONValue(list.Index(index), isUntyped); err != nil {
-			return prependPath(fmt.Sprintf("[%d]", index), err)
-		}
-	}
-	return nil
-}
-
-func checkJSONStruct(value reflect.Value, info *typeInfo, isUntyped bool) error {
-	var embeddedPointer string
-	for _, field := range info.fields {
-		fieldValue, err := value.FieldByIndexErr(field.Index)
-		switch {
-		case err != nil:
-			continue // The field belongs to an embedded pointer that is nil.
-		case field.omission == "":
-			err = cmp.Or(checkJSONValue(fieldValue, isUntyped), checkOmittedZero(field, fieldValue))
-			if field.embeddedPointer != embeddedPointer {
-				embeddedPointer = field.embeddedPointer
-				err = cmp.Or(err, checkEmbeddedPointer(value, info, embeddedPointer))
-			}
-		case !fieldValue.IsZero():
-			err = &fieldError{problem: field.omission + `, so JSON omits it; rename it or tag it json:"-"`}
-		}
-		if err != nil {
-			return prependPath("."+field.Name, err)
-		}
-	}
-	return nil
-}
-
 // AppendValue appends the JSON encoding of *pointer to buffer. Its error names a field that would not arrive unchanged.
 func (c JSONCodec[T]) AppendValue(buffer []byte, pointer *T) ([]byte, error) {
 	if data, isEncoded := c.plan.appendCompiled(buffer, unsafe.Pointer(pointer)); isEncoded {
@@ -216,12 +66,106 @@ func (c JSONCodec[T]) AppendValue(buffer []byte, pointer *T) ([]byte, error) {
 
 // appendGeneral is AppendValue for every type and value.
 func appendGeneral(buffer []byte, pointer any) ([]byte, error) {
-	data, err := json.Marshal(pointer)
+	value := reflect.ValueOf(pointer).Elem()
+	data, err := marshalJSON(value)
 	if err != nil {
-		return buffer, err
+		return buffer, locateMarshalError(value, err, 0)
+	}
+	if !isPlainScalar(value) {
+		if data, err = checkJSONRoundTrip(data, value); err != nil {
+			return buffer, err
+		}
 	}
 	if cap(buffer) > 0 {
 		data = append(buffer, data...)
 	}
-	return data, checkJSONValue(reflect.ValueOf(pointer).Elem(), false)
+	return data, nil
+}
+
+// isPlainScalar reports whether value is a float, a byte slice or valid text, and has no methods that could change it.
+func isPlainScalar(value reflect.Value) bool {
+	valueType := value.Type()
+	isScalar := value.CanFloat() || valueType == reflect.TypeFor[[]byte]() || value.Kind() == reflect.String && utf8.ValidString(value.String())
+	return isScalar && !getTypeInfo(valueType).hasOwnEncoding && valueType != reflect.TypeFor[json.Number]()
+}
+
+// callRecovering returns the error or the panic of a function that calls methods of the application's types.
+func callRecovering(function func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return function()
+}
+
+func marshalJSON(value reflect.Value) (data []byte, err error) {
+	err = callRecovering(func() (err error) {
+		data, err = json.Marshal(getAddress(value).Interface())
+		return err
+	})
+	return data, err
+}
+
+// locateMarshalError attributes cause, the error of marshalJSON for value, to the innermost part that fails by itself.
+func locateMarshalError(value reflect.Value, cause error, depth int) error {
+	for value.Kind() == reflect.Pointer || value.Kind() == reflect.Interface {
+		if depth++; value.IsNil() || depth > maxCompiledDepth {
+			break
+		}
+		value = value.Elem()
+	}
+	if err := findNilEmbedded(value); err != nil {
+		return err
+	}
+	if depth < maxCompiledDepth && !getTypeInfo(value.Type()).hasPointerMarshaler {
+		for name, part := range iterateParts(value) {
+			if _, err := marshalJSON(part); err != nil {
+				return prependPath(name, locateMarshalError(part, err, depth+1))
+			}
+		}
+	}
+	return &fieldError{problem: fmt.Sprintf("cannot be encoded: %.512v", cause)}
+}
+
+// findNilEmbedded returns an error if value is a struct with a nil embedded pointer whose encoding methods it promotes.
+func findNilEmbedded(value reflect.Value) error {
+	if value.Kind() != reflect.Struct {
+		return nil
+	}
+	for field, embedded := range value.Fields() {
+		if field.Anonymous && embedded.Kind() == reflect.Pointer && embedded.IsNil() && getTypeInfo(field.Type.Elem()).hasOwnEncoding {
+			return &fieldError{[]string{"." + field.Name}, "is a nil embedded pointer, whose encoding method fails; give that field a name"}
+		}
+	}
+	return nil
+}
+
+// iterateParts yields the path element and the value of each field or element that encoding/json encodes.
+func iterateParts(value reflect.Value) iter.Seq2[string, reflect.Value] {
+	return func(yield func(string, reflect.Value) bool) {
+		switch value.Kind() {
+		case reflect.Struct:
+			value = getAddress(value).Elem()
+			for _, field := range getTypeInfo(value.Type()).fields {
+				if part, err := value.FieldByIndexErr(field.Index); err == nil && field.omission == "" && !yield("."+field.Name, getAddress(part).Elem()) {
+					return
+				}
+			}
+		case reflect.Slice, reflect.Array, reflect.Map:
+			for key, element := range value.Seq2() {
+				if !yield(formatIndex(value, key), element) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// formatIndex returns the path element for key, which is an index or a map key of container.
+func formatIndex(container, key reflect.Value) string {
+	if container.Kind() == reflect.Map {
+		return fmt.Sprintf("[%.64q]", fmt.Sprint(key))
+	}
+	return fmt.Sprintf("[%v]", key)
 }

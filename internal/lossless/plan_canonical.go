@@ -111,5 +111,5 @@ func (c *planCanonicalizer) convertGeneral(p *plan) (isZero bool) {
 	c.requireCondition(isValid)
 	zeroRemover{}.removeZeroMembers(tree, p.valueType)
 	c.output = append(c.output, encodeTree(tree)...)
-	return getZeroText(tree, p.valueType) != nil
+	return getZeroText(tree, p.valueType) != nil || isEncodedZero(tree, p.valueType, false)
 }

@@ -74,7 +74,9 @@ func (e *planEncoder) encodeReference(p *plan, address unsafe.Pointer, depth int
 		return true
 	}
 	if p.kind == reflect.Pointer {
-		return e.encodeValue(p.element, target, depth)
+		// The receiver takes null for a nil pointer.
+		start := len(e.data)
+		return e.encodeValue(p.element, target, depth) && string(e.data[start:]) != "null"
 	}
 	list := (*sliceHeader)(address)
 	e.data, isEncoded = append(e.data, '['), true

@@ -1,16 +1,11 @@
 package lossless
 
 import (
-	"cmp"
-	"encoding"
 	"encoding/json"
 	"fmt"
-	"math/big"
 	"reflect"
 	"strconv"
 	"strings"
-	"time"
-	"unicode/utf8"
 )
 
 func isNilable(kind reflect.Kind) bool {
@@ -28,8 +23,10 @@ func checkScalar(token json.Token, valueType reflect.Type, isElement bool) error
 	case !isNumber || strings.ContainsAny(string(number), ".eE"):
 		return nil
 	case kind == reflect.Interface:
-		integer, _ := number.Int64() // An overflow gives the bound of int64.
-		return checkJSONValue(reflect.ValueOf(integer), true)
+		// An overflow gives the bound of int64.
+		if integer, _ := number.Int64(); integer > maxExactInteger || integer < -maxExactInteger {
+			return newLargeIntegerError(number)
+		}
 	case kind == reflect.Float32 || kind == reflect.Float64:
 		// Encoders write the shortest digits that identify a float, and pad them with zeros.
 		rounded, _ := strconv.ParseFloat(string(number), valueType.Bits()) // json.Unmarshal has accepted it.
@@ -46,7 +43,8 @@ func checkScalar(token json.Token, valueType reflect.Type, isElement bool) error
 func checkDecodedNull(valueType reflect.Type, isElement bool) error {
 	value := reflect.New(valueType)
 	_ = json.Unmarshal([]byte("null"), value.Interface()) // The same call has succeeded before.
-	tree, _ := parseTree(marshalProbe(value))
+	encoded, _ := marshalJSON(value.Elem())               // The application may never encode this value, so an error is no fault.
+	tree, _ := parseTree(encoded)
 	_, isNumber := tree.(json.Number)
 	_, isText := tree.(string)
 	if value.Elem().IsZero() && (isNumber || tree == false || isElement && isText) {
@@ -55,39 +53,6 @@ func checkDecodedNull(valueType reflect.Type, isElement bool) error {
 	return nil
 }
 
-// marshalProbe encodes a value that the application may never encode itself. It returns nil after an error or a panic.
-func marshalProbe(pointer reflect.Value) []byte {
-	defer func() { _ = recover() }()
-	encoded, _ := json.Marshal(pointer.Interface())
-	return encoded
-}
-
-// checkMarshaler is checkJSONValue for a value with an encoding method.
-func checkMarshaler(value reflect.Value, isUntyped bool) error {
-	pointer := getAddress(value).Interface()
-	if _, isRaw := pointer.(*json.RawMessage); isUntyped && !isRaw {
-		return cmp.Or(checkPromotion(value, marshalAsText), newUntypedError(value.Type()))
-	}
-	switch marshaler := pointer.(type) {
-	case *time.Time:
-		if _, offset := marshaler.Zone(); offset%60 != 0 {
-			return &fieldError{problem: fmt.Sprintf("has the zone offset %d s, whose seconds JSON omits; convert it to UTC", offset)}
-		}
-	case *big.Float:
-		text := marshaler.Text('g', -1)
-		if received, isValid := new(big.Float).SetString(text); isValid && received.Text('g', -1) != text &&
-			received.Cmp(marshaler) != 0 && marshaler.Prec() > received.Prec() {
-			return &fieldError{problem: fmt.Sprintf("has the precision %d, which its receiver rounds to %d bits", marshaler.Prec(), received.Prec())}
-		}
-	case json.Marshaler:
-	case encoding.TextMarshaler:
-		if text, _ := marshaler.MarshalText(); !utf8.Valid(text) { // json.Marshal has reported any error.
-			return checkJSONValue(reflect.ValueOf(string(text)), false)
-		}
-	}
-	return checkPromotion(value, marshalAsText)
-}
-
-func newUntypedError(valueType reflect.Type) error {
-	return &fieldError{problem: fmt.Sprintf("has a %s in an interface, which would receive its encoding", valueType)}
+func newLargeIntegerError(integer any) error {
+	return &fieldError{problem: fmt.Sprintf("has the integer %.64s in an interface, which rounds it to a float64", fmt.Sprint(integer))}
 }

@@ -11,11 +11,21 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/runtime/protoimpl"
 )
 
 // typeInfo describes how encoding/json treats a type.
 type typeInfo struct {
 	hasMarshaler, hasPointerMarshaler, hasUnmarshaler bool
+	// hasOwnEncoding reports a JSON, text or binary method for either direction, and isEncodeOnly a JSON or text method
+	// without one that decodes.
+	hasOwnEncoding, isEncodeOnly bool
+	// isEqual, unless nil, is the type's own comparison. It takes two pointers.
+	isEqual func(left, right reflect.Value) bool
+	// isMessage reports a generated protobuf message.
+	isMessage bool
+	// comparedFields has the direct fields of a struct that must arrive unchanged, the embedded ones last.
+	comparedFields []reflect.StructField
 	// fields has those of a struct and of the structs that it embeds.
 	fields []*jsonField
 }
@@ -29,9 +39,20 @@ type jsonField struct {
 	omission string
 	// embeddedPointer, unless empty, identifies the innermost embedded pointer that decoding the field allocates.
 	embeddedPointer string
+	// getEncodedZero caches computeEncodedZero. Nothing modifies its result.
+	getEncodedZero func() any
+}
+
+// isQuoted reports whether the option "string" applies to the field, which is no pointer.
+func (f *jsonField) isQuoted() bool {
+	return f.hasOption("string") && (f.Type.Kind() <= reflect.Float64 || f.Type.Kind() == reflect.String)
 }
 
 func (f *jsonField) hasOption(name string) bool { return slices.Contains(f.options, name) }
+
+func (f *jsonField) describeOmission() string {
+	return f.omission + `, so JSON omits it; rename it or tag it json:"-"`
+}
 
 // typeInfos maps a reflect.Type to its *typeInfo.
 var typeInfos sync.Map
@@ -47,7 +68,12 @@ func getTypeInfo(valueType reflect.Type) *typeInfo {
 		hasPointerMarshaler: isMarshaler(pointerType),
 		hasUnmarshaler:      pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()),
 	}
+	hasDecoder := info.hasUnmarshaler || pointerType.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+	info.hasOwnEncoding = info.hasPointerMarshaler || hasDecoder || pointerType.Implements(reflect.TypeFor[encoding.BinaryUnmarshaler]())
+	info.isEncodeOnly = info.hasPointerMarshaler && !hasDecoder
+	info.isEqual = findEqualityMethod(valueType, info.hasOwnEncoding)
 	if valueType.Kind() == reflect.Struct {
+		info.addComparedFields(valueType)
 		info.addFields(valueType, nil, nil, "")
 		info.markHiddenFields()
 	}
@@ -88,6 +114,23 @@ func visitTypes(valueType reflect.Type, isVisited map[reflect.Type]bool, visit f
 	}
 }
 
+func (t *typeInfo) addComparedFields(structType reflect.Type) {
+	t.isMessage = structType.NumField() > 0 && structType.Field(0).Type == reflect.TypeFor[protoimpl.MessageState]()
+	var embedded []reflect.StructField
+	for field := range structType.Fields() {
+		switch {
+		case isExcluded(field) || t.isMessage && !field.IsExported():
+		case field.Anonymous:
+			embedded = append(embedded, field)
+			// A promoted method says nothing about the other fields.
+			t.isEncodeOnly = t.isEncodeOnly && !isMarshaler(reflect.PointerTo(dereferenceType(field.Type)))
+		default:
+			t.comparedFields = append(t.comparedFields, field)
+		}
+	}
+	t.comparedFields = append(t.comparedFields, embedded...)
+}
+
 // addFields adds the fields of structType, which outerTypes embed at the index sequence indexPrefix.
 func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTypes []reflect.Type, embeddedPointer string) {
 	isMessage := reflect.PointerTo(structType).Implements(reflect.TypeFor[proto.Message]())
@@ -101,6 +144,7 @@ func (t *typeInfo) addFields(structType reflect.Type, indexPrefix []int, outerTy
 		tagName, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 		added := &jsonField{StructField: field, memberName: cmp.Or(tagName, field.Name), isTagged: tagName != "", embeddedPointer: embeddedPointer,
 			options: strings.Split(options, ",")}
+		added.getEncodedZero = sync.OnceValue(func() any { return computeEncodedZero(added) })
 		elementType := dereferenceType(field.Type)
 		isEmbeddedStruct := field.Anonymous && elementType.Kind() == reflect.Struct
 		isFlattened := isEmbeddedStruct && !added.isTagged

@@ -1,9 +1,10 @@
+import { randomUUID } from "node:crypto";
 import { types } from "node:util";
 
 import { create, fromBinary, toBinary, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
 
 import { FencetxError } from "./errors.js";
-import { checkMessage, checkString, newFieldError } from "./validation.js";
+import { checkIntegerRanges, checkMessage, checkString, newFieldError } from "./validation.js";
 
 /** Codec converts a procedure's input or output. It must match the encoding that the Go type selects. */
 export interface Codec<Value> {
@@ -25,7 +26,7 @@ export const bytesCodec: Codec<Uint8Array> = { encodeValue: (value) => value, de
 export function createJsonCodec<Value>(): Codec<Value> {
   return {
     encodeValue: (value) => Buffer.from(JSON.stringify(value, checkJsonInput) ?? ""),
-    decodeValue: (bytes) => (bytes.length === 0 ? undefined : JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(bytes), checkJsonMember)) as Value,
+    decodeValue: (bytes) => (bytes.length === 0 ? undefined : parseJson(new TextDecoder("utf-8", { fatal: true }).decode(bytes))) as Value,
   };
 }
 
@@ -44,9 +45,46 @@ export function createProtobufCodec<Schema extends DescMessage>(schema: Schema):
           throw newFieldError(path, `has the unknown field ${unknownField.no}`);
         }
       });
+      checkIntegerRanges("output", schema, bytes);
       return message;
     },
   };
+}
+
+/** parseJson is JSON.parse, but refuses a number whose digits a JavaScript number does not keep. */
+function parseJson(text: string): unknown {
+  const value: unknown = JSON.parse(text, checkJsonMember);
+  // A number of up to 15 digits without a long exponent is always exact.
+  if (/[\d.]{16}|\d[eE][-+]?\d{3}/.test(text)) {
+    // The reviver of Node.js 20 does not get a number's text, so each inexact number becomes a marked string.
+    const mark = randomUUID();
+    const marked = text.replace(/\\.|"|-?\d[\d.eE+-]*/g, createNumberMarker(mark));
+    JSON.parse(marked, (name, member: unknown) => {
+      if (typeof member === "string" && member.startsWith(mark)) {
+        throw newFieldError(`field ${JSON.stringify(name)}`, `has the number ${member.slice(mark.length, mark.length + 64)}, which is not exact`);
+      }
+      return member;
+    });
+  }
+  return value;
+}
+
+/** createNumberMarker returns a replacer for escapes, quotes and numbers, which turns an inexact number into a string after mark. */
+function createNumberMarker(mark: string): (token: string) => string {
+  let isInString = false;
+  return (token) => {
+    isInString = isInString !== (token === '"');
+    return isInString || token === '"' || getSignificantDigits(token) === getSignificantDigits(String(Number(token))) ? token : `"${mark}${token}"`;
+  };
+}
+
+function getSignificantDigits(number: string): string {
+  const digits = number.replace(/[eE].*|[-.]/g, "").replace(/^0+/, "");
+  let length = digits.length;
+  while (digits[length - 1] === "0") {
+    length--;
+  }
+  return digits.slice(0, length);
 }
 
 /** checkJsonMember returns value, unless JSON drops or changes it. */

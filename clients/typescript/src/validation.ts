@@ -1,6 +1,8 @@
 // Plain JavaScript has no type checker, and the encoders drop or convert what does not fit.
 
-import { create, fromBinary, ScalarType, toBinary, type DescField, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import { create, fromBinary, isMessage, ScalarType, toBinary, type DescField, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import { BinaryReader, WireType } from "@bufbuild/protobuf/wire";
+import { isWrapperDesc } from "@bufbuild/protobuf/wkt";
 
 import { FencetxError } from "./errors.js";
 
@@ -46,10 +48,6 @@ export function copyRequest<Schema extends DescMessage>(schema: Schema, input: M
 
 /** checkMessage refuses an unknown field or a value of another type, at any depth of the initializer value. */
 export function checkMessage(path: string, schema: DescMessage, value: unknown, checkFurther?: MessageCheck): void {
-  // Wrappers and Struct have representations of their own.
-  if (/^google\.protobuf\.(\w*Value|Struct)$/.test(schema.typeName)) {
-    return;
-  }
   checkPlainObject(path, value);
   const fields = value as Record<string, unknown>;
   // The encoder also reads inherited properties.
@@ -89,7 +87,12 @@ function checkField(path: string, field: DescField | undefined, content: unknown
   const isContainer = field.fieldKind === "list" || field.fieldKind === "map";
   for (const [key, element] of Object.entries(isContainer ? (content as object) : [content])) {
     const elementPath = isContainer ? `${path}[${key}]` : path;
-    if (field.message !== undefined) {
+    if (field.message?.typeName === "google.protobuf.Struct" && field.parent.typeName !== "google.protobuf.Value") {
+      checkPlainObject(elementPath, element);
+      checkStructValue(elementPath, element);
+    } else if (field.fieldKind === "message" && field.oneof === undefined && isWrapperDesc(field.message) && !isMessage(element)) {
+      checkField(elementPath, field.message.fields[0], element);
+    } else if (field.message !== undefined) {
       checkMessage(elementPath, field.message, element, checkFurther);
     } else if (!matchesScalar(field.scalar, element)) {
       throw newFieldError(elementPath, `has the ${typeof element} value "${String(element).slice(0, 64)}", which its type cannot represent`);
@@ -98,6 +101,53 @@ function checkField(path: string, field: DescField | undefined, content: unknown
     checkString(elementPath, element);
   }
 }
+
+/** checkStructValue refuses a part of a Struct field that is not JSON. */
+function checkStructValue(path: string, value: unknown): void {
+  checkString(path, value);
+  if (value === null || ["boolean", "number", "string"].includes(typeof value)) {
+    return;
+  }
+  if (!Array.isArray(value)) {
+    checkPlainObject(path, value);
+  }
+  for (const [key, element] of Array.isArray(value) ? value.entries() : Object.entries(value as object)) {
+    checkString(path, key);
+    checkStructValue(`${path}[${key}]`, element);
+  }
+}
+
+/** checkIntegerRanges refuses a varint in bytes that its field would truncate. fromBinary has accepted bytes. */
+export function checkIntegerRanges(path: string, schema: DescMessage, bytes: Uint8Array): void {
+  for (const reader = new BinaryReader(bytes); reader.pos < reader.len; ) {
+    const [number, wireType] = reader.tag();
+    const encoded = reader.skip(wireType, number);
+    const content = wireType === WireType.LengthDelimited ? new BinaryReader(encoded).bytes() : encoded;
+    const field = schema.fields.find((candidate) => candidate.number === number);
+    if (field?.fieldKind === "map") {
+      const parts = [{ number: 1, scalar: field.mapKey }, { number: 2, scalar: field.scalar, enum: field.enum, message: field.message }];
+      checkIntegerRanges(path, { fields: parts.map((part) => ({ ...part, localName: field.localName })) } as DescMessage, content);
+    } else if (field?.message !== undefined && wireType === WireType.LengthDelimited) {
+      checkIntegerRanges(`${path}.${field.localName}`, field.message, content);
+    } else if (field !== undefined && (wireType === WireType.Varint || wireType === WireType.LengthDelimited)) {
+      const range = varintRanges.get(field.enum === undefined ? field.scalar : ScalarType.INT32);
+      for (const list = new BinaryReader(content); range !== undefined && list.pos < list.len; ) {
+        const integer = BigInt(list.int64());
+        if (integer < range[0] || integer > range[1]) {
+          throw newFieldError(`${path}.${field.localName}`, `has the varint ${integer}, which exceeds its type`);
+        }
+      }
+    }
+  }
+}
+
+/** The least and the greatest varint of each type with fewer than 64 bits. */
+const varintRanges = new Map<ScalarType | undefined, [number, number]>([
+  [ScalarType.BOOL, [0, 1]],
+  [ScalarType.INT32, [-(2 ** 31), 2 ** 31 - 1]],
+  [ScalarType.UINT32, [0, 2 ** 32 - 1]],
+  [ScalarType.SINT32, [0, 2 ** 32 - 1]],
+]);
 
 /** matchesScalar leaves the ranges to the encoder. scalar is undefined for an enum. */
 function matchesScalar(scalar: ScalarType | undefined, value: unknown): boolean {
@@ -109,6 +159,7 @@ function matchesScalar(scalar: ScalarType | undefined, value: unknown): boolean 
     case ScalarType.BYTES:
       return value instanceof Uint8Array;
     case ScalarType.FLOAT:
+      return typeof value === "number" && (!Number.isSafeInteger(value) || Math.fround(value) === value);
     case ScalarType.DOUBLE:
       return typeof value === "number";
     default:

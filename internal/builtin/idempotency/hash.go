@@ -52,8 +52,15 @@ func (i *Invocation) CheckRepeat(record *Record) *txerror.Error {
 	isEqual := bytes.Equal(hash[:halfHashBytes], record.Hash[:halfHashBytes]) ||
 		bytes.Equal(hash[halfHashBytes:], record.Hash[halfHashBytes:])
 	isConclusive := true
-	if !isEqual && record.HasEarlierHash && i.Canonicalize != nil {
+	switch {
+	case isEqual || i.Canonicalize == nil:
+	case record.HasEarlierHash:
 		isEqual, isConclusive = i.compareEarlierHash(record.Hash)
+	case record.HasEncodedZeros:
+		if _, earlier := i.Canonicalize(i.Arguments, true); earlier != nil {
+			search := earlier.SearchEncodedZeros(i.newCanonicalMatcher(record.Hash))
+			isEqual, isConclusive = search.IsFound, search.IsConclusive
+		}
 	}
 	var err *txerror.Error
 	if !isConclusive {
@@ -82,11 +89,16 @@ func (i *Invocation) compareEarlierHash(recorded [sha256.Size]byte) (isEqual, is
 			return earlier.IsEqualInput(text), true
 		}
 	}
-	search := earlier.SearchCanonicals(func(canonical []byte) bool {
+	search := earlier.SearchCanonicals(i.newCanonicalMatcher(recorded))
+	return search.IsFound, search.IsConclusive
+}
+
+// newCanonicalMatcher returns a function that reports whether the second half of recorded is from a canonical form.
+func (i *Invocation) newCanonicalMatcher(recorded [sha256.Size]byte) func(canonical []byte) bool {
+	return func(canonical []byte) bool {
 		digest := i.computeDigest(canonical)
 		return bytes.Equal(digest[halfHashBytes:], recorded[halfHashBytes:])
-	})
-	return search.IsFound, search.IsConclusive
+	}
 }
 
 // findRecordedText returns the exact arguments of recorded, or nil. It tries encoding without each subset of its zero

@@ -24,8 +24,11 @@ func IsTombstone(value []byte) bool { return string(value) == Tombstone }
 // errorFlag is the bit of the stored creation time that marks a record with an error.
 const errorFlag = 1 << 63
 
-// currentHashFlag is the bit of the stored creation time that marks a hash of Invocation.ComputeHash.
+// currentHashFlag is the bit of the stored creation time that marks a hash without empty lists, and with embedded pointers.
 const currentHashFlag = 1 << 62
+
+// encodedZerosFlag is the bit that marks, together with currentHashFlag, a hash of Invocation.ComputeHash.
+const encodedZerosFlag = 1 << 61
 
 // Record is what a key's first commit stores. Its fields are in the order of the disk format.
 type Record struct {
@@ -33,6 +36,8 @@ type Record struct {
 	Hash [sha256.Size]byte
 	// HasEarlierHash reports that an earlier release computed Hash, perhaps from another canonical form.
 	HasEarlierHash bool
+	// HasEncodedZeros reports that the canonical form of Hash kept each zero in quotes or in an encoding of its own.
+	HasEncodedZeros bool
 	// CreatedAt is from the coordinator's wall clock, because a fence timestamp means nothing after a restore.
 	CreatedAt time.Time
 	Result    []byte
@@ -45,6 +50,9 @@ func (r Record) Encode() []byte {
 	createdAt, answer := uint64(max(r.CreatedAt.UnixMilli(), 0)), r.Result
 	if !r.HasEarlierHash {
 		createdAt |= currentHashFlag
+		if !r.HasEncodedZeros {
+			createdAt |= encodedZerosFlag
+		}
 	}
 	if r.Err != nil {
 		var w wire.Writer
@@ -65,7 +73,8 @@ func DecodeRecord(key string, value []byte) (Record, error) {
 	}
 	createdAt := binary.LittleEndian.Uint64(value[sha256.Size:])
 	record := Record{Hash: [sha256.Size]byte(value), HasEarlierHash: createdAt&currentHashFlag == 0,
-		CreatedAt: time.UnixMilli(int64(createdAt &^ (errorFlag | currentHashFlag)))}
+		HasEncodedZeros: createdAt&encodedZerosFlag == 0,
+		CreatedAt:       time.UnixMilli(int64(createdAt &^ (errorFlag | currentHashFlag | encodedZerosFlag)))}
 	if createdAt&errorFlag == 0 {
 		record.Result = value[RecordOverheadBytes:]
 		return record, nil
