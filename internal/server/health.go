@@ -48,15 +48,16 @@ func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 
 // serveReadiness answers a load balancer. With the query "strict" it requires every replica, as a restart of another node does.
 func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	status := s.observeEngine()
 	checks := []healthCheck{
-		{"replicas", s.hasEnoughReplicas(request.URL.Query().Has("strict"))},
+		{"replicas", s.showsEnoughReplicas(&status, request.URL.Query().Has("strict"))},
 		{"shutdown", !s.isDraining.Load()},
 	}
-	if !checks[0].isPassing && s.getEngine().GetStatus().UnfinishedRestore != "" {
+	if !checks[0].isPassing && status.UnfinishedRestore != "" {
 		checks = append(checks, healthCheck{"restore", false})
 	}
 	writeChecks(writer, checks...)
-	_, _ = fmt.Fprintln(writer, describeStorage(s.getEngine().GetStatus()))
+	_, _ = fmt.Fprintln(writer, describeStorage(status))
 }
 
 func (s *Server) probePeers(ctx context.Context) {
@@ -82,18 +83,23 @@ func describeStorage(status engine.Status) string {
 		damagedCount, status.Integrity.ScrubPassCount, status.Integrity.ScrubProgress)
 }
 
-// observeEngine returns the engine's status, and records its first readiness.
+// observeEngine returns the engine's status, and records its first readiness. Concurrent callers share the result,
+// and must not change it.
 func (s *Server) observeEngine() engine.Status {
-	status := s.getEngine().GetStatus()
+	status := s.statusReads.Read(func() engine.Status { return s.getEngine().GetStatus() })
 	if status.IsReady {
 		s.hasBeenReady.Store(true)
 	}
 	return status
 }
 
-// hasEnoughReplicas is strict until the node has been ready once, so that a rolling restart waits for its recovery.
 func (s *Server) hasEnoughReplicas(isStrict bool) bool {
 	status := s.observeEngine()
+	return s.showsEnoughReplicas(&status, isStrict)
+}
+
+// showsEnoughReplicas is strict until the node has been ready once, so that a rolling restart waits for its recovery.
+func (s *Server) showsEnoughReplicas(status *engine.Status, isStrict bool) bool {
 	if status.UnfinishedRestore != "" {
 		return false
 	}

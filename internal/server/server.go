@@ -31,6 +31,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 
 	"github.com/galloway-freight/fencetx/internal/admin"
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/builtin/continuous"
 	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
@@ -110,12 +111,14 @@ type Server struct {
 	// peerConflict, unless nil, stops the loop, which alone accesses it.
 	peerConflict error
 
-	iterationCount atomic.Uint64
-	loopStall      stallDetector
-	drainOnce      sync.Once
-	hasBeenReady   atomic.Bool
-	isDraining     atomic.Bool
-	isStopping     atomic.Bool
+	iterationCount  atomic.Uint64
+	loopStall       stallDetector
+	drainOnce       sync.Once
+	statusReads     limit.SharedRead[engine.Status]
+	nodeStatusReads limit.SharedRead[*adminv1.NodeStatus]
+	hasBeenReady    atomic.Bool
+	isDraining      atomic.Bool
+	isStopping      atomic.Bool
 	// closers release the node's resources, in reverse order.
 	closers []func() error
 	// stopped is closed once the resources are released; err is then final.

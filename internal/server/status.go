@@ -27,7 +27,10 @@ func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 	return status
 }
 
-func (s *Server) getNodeStatus() *adminv1.NodeStatus {
+// getNodeStatus returns a message that concurrent callers share, and must not change.
+func (s *Server) getNodeStatus() *adminv1.NodeStatus { return s.nodeStatusReads.Read(s.readNodeStatus) }
+
+func (s *Server) readNodeStatus() *adminv1.NodeStatus {
 	status, layout, isDraining := s.getEngine().GetStatus(), s.GetTopology(), s.isDraining.Load()
 	result := &adminv1.NodeStatus{
 		Name:             s.config.Name,

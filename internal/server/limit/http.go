@@ -67,7 +67,8 @@ func mayRunTransaction(request *http.Request) bool {
 
 // isRenewal reports whether request keeps open transactions alive.
 func isRenewal(request *http.Request) bool {
-	return strings.HasSuffix(request.RequestURI, "/Renew") || strings.HasSuffix(request.RequestURI, "/KeepAlive")
+	path, _, _ := strings.Cut(request.RequestURI, "?")
+	return strings.HasSuffix(path, "/Renew") || strings.HasSuffix(path, "/KeepAlive")
 }
 
 // ServeHTTP implements http.Handler.

@@ -135,7 +135,7 @@ func TestFullBudgetRefusesHTTPRenewal(t *testing.T) {
 	if err := budget.AcquireBytes(maxBytes); err != nil {
 		t.Fatal(err)
 	}
-	for path, isExpected := range map[string]bool{"/service/Renew": true, "/service/KeepAlive": true, "/service/Book": false} {
+	for path, isExpected := range map[string]bool{"/service/Renew": true, "/service/KeepAlive": true, "/service/Book": false, "/service/Book?/Renew": false} {
 		isAdmitted := false
 		next := func(_ http.ResponseWriter, request *http.Request) {
 			_, err := io.Copy(io.Discard, request.Body)
