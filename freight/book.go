@@ -228,7 +228,7 @@ func inspectBooking(ctx context.Context, tx *fencetx.Tx, request bookRequest) (b
 	}
 	stored, err := matchBookingRecord(booking, values[0].data)
 	if err == nil && !stored.hasUnknownOwner() && !getPartner(ctx).maySee(&stored) {
-		return bookingState{}, newError(ErrIDReused, "id %q belongs to a booking that an amendment has moved to another account", booking.ID)
+		return bookingState{}, newError(errIDMoved, "id %q belongs to a booking that an amendment has moved to another account", booking.ID)
 	}
 	if err != nil || !stored.hasWindows() {
 		return newBookingState(&stored, ""), err

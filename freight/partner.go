@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // Invariant: a booking belongs to the partners that have the account of its current payment. Procedures check that, not
@@ -18,6 +19,9 @@ const AccountAttribute = "account"
 
 // HiddenBookingID stands in a partner's quote for the ID of another's booking. The window is taken.
 const HiddenBookingID = "(hidden)"
+
+// errIDMoved matches fencetx.ErrIDExpired. ErrIDReused would tell a partner that its request has not committed.
+var errIDMoved = txerror.Convert(fencetx.NewIDExpiredError(""))
 
 // ErrNotPermitted is a partner's request that pays from or reads another account, or that changes the inventory.
 var ErrNotPermitted = &fencetx.Error{Code: fencetx.CodePermissionDenied, Reason: "partner_not_permitted", Message: "not permitted to a partner"}

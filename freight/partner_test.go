@@ -129,7 +129,7 @@ func TestRepeatHidesMovedBooking(t *testing.T) {
 		moved := f.newBooking("first", withSlots(f.voyage, 2), withPayment(f.otherAccount, 77))
 		f.expectStatus(freight.StatusCommitted)(f.client.Amend(f.ctx, "move", moved))
 		f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.other, moved.ID))
-		f.expectError(freight.ErrIDReused)(f.client.Book(f.owner, f.booking))
+		f.expectError(fencetx.ErrIDExpired, "another account")(f.client.Book(f.owner, f.booking))
 	})
 }
 
