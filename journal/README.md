@@ -193,6 +193,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
+- [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
@@ -405,6 +406,8 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [The fault scenario joins the views of different nodes](bug-new-views-of-another-node.md)
 - [A follower with an empty disk counted as continuous](bug-new-wiped-follower-is-continuous.md)
 - [A withdrawn skip hid a rejection](bug-new-withdrawn-skip.md)
+- [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
+- [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)
 - [A failed required Add contradicted the rest of its view](suspicion-02-required-failure-without-lock.md)
 - [A cancelled call reads commits later than its own transaction's](suspicion-03-cancelled-call-reads-later-commits.md)

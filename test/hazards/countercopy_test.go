@@ -329,6 +329,23 @@ func TestCopyUnderSlowClock(t *testing.T) {
 	q.checkQuotes(time.Second)
 }
 
+func TestStaleSnapshotUnderSlowClock(t *testing.T) {
+	q := startQuoter(t, nodeZ, x, y)
+	q.setClockRate(nodeZ, 0.2)
+	q.checkQuotes(progressTimeout)
+	releaseLinks := q.holdLinks(nodeZ, nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ)
+	q.runFor(time.Second)
+	q.commitChange()
+	q.runFor(countercopy.MaxAge)
+	first := q.submitQuote()
+	q.runFor(time.Millisecond)
+	releaseLinks()
+	if q.waitForResponse(first.call).Err == nil {
+		q.checkQuote(first)
+	}
+	q.requireSetup(len(q.checkQuotes(time.Second)) > 0, "no quote succeeds once the links are back")
+}
+
 func TestCopyContinuesAfterFailover(t *testing.T) {
 	q := startQuoter(t, nodeZ, x, y)
 	q.partitionNode(nodeZ, nodeX)

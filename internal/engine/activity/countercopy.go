@@ -63,6 +63,25 @@ func (r *Runtime) MayExceedStaleness(request *protocol.Request) bool {
 	return view == nil || view.Timestamp == 0
 }
 
+// EnforceStaleness returns done for a request that accepts no copies. Otherwise its result refuses an answer that was too
+// old at the request's arrival by the clocks of the shards that it read, which their replies have merged into this one.
+func (r *Runtime) EnforceStaleness(request *protocol.Request, done func(protocol.Response)) func(protocol.Response) {
+	if !r.acceptsCopies(request) {
+		return done
+	}
+	arrivedAt := r.env.Clock.GetElapsed()
+	return func(response protocol.Response) {
+		isData := response.Err == nil || response.Err.GetRetryClass() == txerror.RetryNever && response.Err.Code != txerror.Canceled
+		// A snapshot's Age is its timestamp.
+		age := r.env.Clock.GetNow().Sub(response.Age) - (r.env.Clock.GetElapsed() - arrivedAt)
+		if isData && response.Age != 0 && age > request.MaxStaleness {
+			response = protocol.Response{Err: txerror.New(txerror.Unavailable,
+				"the node's clock was behind, so the snapshot was %s old, above the limit %s", age, request.MaxStaleness)}
+		}
+		done(response)
+	}
+}
+
 // observeReadIndex records a reply that has waited for a read index. The clock then trails those of a majority of the
 // shard's replicas by at most the call's latency, which must fit into MaxAge beside the staleness of an ordinary snapshot.
 func (c *Child) observeReadIndex(reply *protocol.Reply) {

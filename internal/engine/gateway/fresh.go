@@ -49,7 +49,7 @@ type freshSnapshot struct {
 // executeSnapshot runs a request whose MinTimestamp the clock has reached.
 func (g *Gateway) executeSnapshot(request *protocol.Request, done func(protocol.Response)) activity.Ticket {
 	if request.MaxStaleness > 0 && !g.runtime.MayExceedStaleness(request) {
-		return g.runtime.Execute(nil, request, done)
+		return g.runtime.Execute(nil, request, g.runtime.EnforceStaleness(request, done))
 	}
 	s := &freshSnapshot{gateway: g, request: *request, done: done, round: g.queries.joinRound(),
 		arrivedAt: g.env.Clock.GetNow(), timeout: cmp.Or(request.Timeout, protocol.DefaultTimeout)}
