@@ -195,6 +195,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
+- [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)

@@ -131,6 +131,22 @@ func TestCutOffOwnerKeepsLocks(t *testing.T) {
 	}
 }
 
+func TestSlowOwnerIsAwaitedRepeatedly(t *testing.T) {
+	for _, delay := range []time.Duration{350 * time.Millisecond, 400 * time.Millisecond, 450 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := newScenario(t, withLazyElimination)
+			s.openRenewedHold()
+			for _, peer := range []ident.NodeID{nodeB, nodeX, nodeY, nodeZ, nodeP, nodeQ} {
+				s.cluster.GetLink(nodeA, peer).Fault.ExtraDelay = delay
+			}
+			s.runFor(3 * time.Second)
+			if err := s.tryWriter(time.Second, 1, x).Err; err != nil {
+				t.Errorf("the lock of an owner whose messages are %s late remains: %v", delay, err)
+			}
+		})
+	}
+}
+
 func TestDeadOwnerIsAwaited(t *testing.T) {
 	s := newScenario(t)
 	s.openRenewedHold()

@@ -123,7 +123,8 @@ func newLeader(replica *Replica, term uint32) *Leader {
 	l.startServing(term)
 	l.termStart = env.Clock.GetNow()
 	if replica.reservation.owner != 0 {
-		l.interim = &interimState{deadline: env.Clock.GetElapsed() + interimTimeout}
+		replica.observeTerm(term)
+		l.interim = &interimState{deadline: replica.ownerWait.deadline}
 		l.advanceInterim()
 		return l
 	}

@@ -77,6 +77,7 @@ type Replica struct {
 	// losses has the forced recoveries that may have lost decisions, oldest first.
 	losses      []protocol.Loss
 	reservation reservation
+	ownerWait   ownerWait
 
 	// leader or suspended is nil.
 	leader, suspended *Leader
@@ -117,6 +118,7 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 		return err
 	}
 	c.closed, c.term = reading, c.reservation.getOpenTerm(uint32(term))
+	c.observeTerm(uint32(term))
 	c.endRevokedSuspension()
 	c.env.Revocations.RevokeTerms(c.group, c.term)
 	c.retained.trimNonces()
@@ -189,7 +191,7 @@ func (c *Replica) applyRecord(kind byte, r *wire.Reader, _ clock.Timestamp) {
 	case recordLosses:
 		c.losses = wire.GetList(r, protocol.ReadLoss)
 	case recordReservation:
-		c.reservation = readReservation(r)
+		c.applyReservation(readReservation(r))
 	case recordPosition:
 		c.closed, c.term, c.retained.forgotten = protocol.GetTimestamp(r), r.GetUint32(), protocol.GetTransactionID(r)
 	default:

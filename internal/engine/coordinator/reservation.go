@@ -12,7 +12,7 @@ import (
 // and decides nothing about the term, until it has returned the leadership or has applied the term's revocation.
 
 const (
-	// interimTimeout is how long an interim leader waits for the owner.
+	// interimTimeout is how long the interim leaders of one reservation together wait for the owner.
 	interimTimeout = time.Second
 	// suspensionTimeout is how long an owner waits for the leadership. It covers an election and interimTimeout.
 	suspensionTimeout = 2 * time.Second
@@ -43,6 +43,33 @@ func (r reservation) getOpenTerm(raftTerm uint32) uint32 {
 		return r.term
 	}
 	return raftTerm
+}
+
+// ownerWait is a replica's own record of the wait for a reservation's owner. Successive interim leaders share it, because a
+// slow owner loses each leadership that it is handed.
+type ownerWait struct {
+	// deadline is 0 before the first interim leader. resumedAt is 0 unless the owner has led since the latest one.
+	deadline, resumedAt time.Duration
+}
+
+func (c *Replica) applyReservation(applied reservation) {
+	c.reservation, c.ownerWait.resumedAt = applied, c.env.Clock.GetElapsed()
+	if applied.owner == 0 {
+		c.ownerWait = ownerWait{}
+	}
+}
+
+// observeTerm starts the wait if raftTerm has an interim leader, unless it continues an earlier wait.
+func (c *Replica) observeTerm(raftTerm uint32) {
+	if c.reservation.owner == 0 || raftTerm <= c.reservation.raftTerm {
+		return
+	}
+	wait, now := &c.ownerWait, c.env.Clock.GetElapsed()
+	hasOwnerRecovered := wait.resumedAt != 0 && now-wait.resumedAt >= interimTimeout
+	if wait.deadline == 0 || hasOwnerRecovered {
+		wait.deadline = now + interimTimeout
+	}
+	wait.resumedAt = 0
 }
 
 // interimState belongs to a leader that was elected while a term was reserved.
