@@ -110,7 +110,7 @@ func formatRecovery(plan *adminv1.RecoverResponse) string {
 		return table + "The cluster continues in generation " + plan.Generation +
 			". Other groups keep their parts of the lost transactions; see status, and reconcile those records."
 	case plan.IsApplied:
-		return table + "The cluster continues in generation " + plan.Generation + "."
+		return table + "The cluster continues in generation " + plan.Generation + "." + formatAppliedAssumption(plan)
 	case plan.MayLoseCommits:
 		return table + "Nothing was changed. Start every node that still has its data, or repeat with " +
 			formatAcceptanceFlags(plan) + "."
@@ -126,6 +126,14 @@ func formatAssumption(plan *adminv1.RecoverResponse) string {
 	}
 	return " unless the data directory of " + strings.Join(plan.AssumedNodes, " or ") +
 		" was restored from a copy; if you are not sure, use --accept-loss instead"
+}
+
+func formatAppliedAssumption(plan *adminv1.RecoverResponse) string {
+	if len(plan.AssumedNodes) == 0 {
+		return ""
+	}
+	return " It has lost no commit unless the data directory of " + strings.Join(plan.AssumedNodes, " or ") +
+		" was restored from a copy; status lists any partial transaction that the shards find."
 }
 
 // formatAcceptanceFlags returns the flags that carry out a plan which may lose commits.

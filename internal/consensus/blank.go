@@ -44,7 +44,7 @@ func (g *group) endBlankState() {
 // isCreator reports that the descriptor of e is the one with which a command has started the group in this directory.
 func (h *Host) isCreator(e *directory.Entry) bool {
 	if planned, isPlanned := h.config.Plan[e.Group]; isPlanned {
-		return planned.IsCreator && e.Descriptor.Epoch == planned.Descriptor.Epoch
+		return planned.IsCreator && e.Descriptor.Epoch == planned.Descriptor.Epoch && !e.IsGenerationUnknown
 	}
 	return e.Descriptor.Epoch == 0 && e.Descriptor.HasVoter(h.config.Self) && h.config.GetCreation(e.Group) != CreatedElsewhere
 }

@@ -11,6 +11,9 @@ import (
 // PlannedGroup is one node's part in the forced recovery of a group.
 type PlannedGroup struct {
 	Descriptor topology.Descriptor
+	// StartTerm is above every term from before the plan, and the planned voters start in it. It is 0 in a plan of
+	// cluster version 8.
+	StartTerm uint64
 	// KeepsReplica is false if the node must set its replica aside.
 	KeepsReplica bool
 	// IsCreator reports that the node's replica is not blank, although it is empty or incomplete.
@@ -27,6 +30,12 @@ func (h *Host) applyPlan(e *directory.Entry) {
 		return
 	}
 	g := h.groupsByID[e.Group]
+	if g != nil && !e.IsDetached() && g.followsPlan(planned) {
+		// The store lacks the replica's descriptor, which may be far later than the planned one.
+		e.IsGenerationUnknown = true
+		h.adoptDescriptor(e, planned.Descriptor)
+		return
+	}
 	if !planned.KeepsReplica || g == nil || e.IsSetAsideDue() {
 		// The store writes in order, so the replica has left the group before the descriptor is durable.
 		h.setAsideReplica(e)
@@ -35,6 +44,15 @@ func (h *Host) applyPlan(e *directory.Entry) {
 		return
 	}
 	h.adoptPlannedDescriptor(e)
+}
+
+// followsPlan reports that the replica has been a member since the plan. The log and the checkpoint have its term.
+func (g *group) followsPlan(planned PlannedGroup) bool {
+	if planned.StartTerm == 0 {
+		// Without a MinTerm the plan has lost no entry, so Raft repairs a replica that precedes it.
+		return g.directoryEntry.IsGenerationUnknown && g.term >= planned.Descriptor.MinTerm
+	}
+	return g.term >= planned.StartTerm
 }
 
 func (h *Host) adoptPlannedDescriptor(e *directory.Entry) {
@@ -70,10 +88,10 @@ func (g *group) isDetachedFromGroup() bool {
 	return g.directoryEntry.IsDetached() || g.salvageTicket != 0
 }
 
-// ListLoggedDescriptors returns the descriptors in the log of a hosted group that are not known to be committed.
+// ListLoggedDescriptors returns the descriptors in the log of a hosted group.
 func (h *Host) ListLoggedDescriptors(id ident.GroupID) (descriptors []topology.Descriptor) {
 	g := h.groupsByID[id]
-	for index := max(g.scannedIndex, g.log.Base.Index) + 1; index <= g.log.GetLastIndex(); index++ {
+	for index := g.log.Base.Index + 1; index <= g.log.GetLastIndex(); index++ {
 		if data := g.log.GetEntry(index).Data; isDescriptorEntry(data) {
 			descriptors = append(descriptors, topology.GetDescriptor(&wire.Reader{Data: data[1:]}))
 		}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
@@ -21,7 +23,7 @@ func (c *testCluster) restartWithPlan(source, second ident.NodeID) {
 		}
 	}
 	for _, id := range d.Voters {
-		planned := PlannedGroup{Descriptor: d, KeepsReplica: id == source}
+		planned := PlannedGroup{Descriptor: d, StartTerm: d.MinTerm, KeepsReplica: id == source}
 		if id == source && status.Damage != "" {
 			planned.SalvagedLog = &topology.LogPosition{Term: status.LastTerm, Index: status.LastIndex}
 		}
@@ -55,6 +57,26 @@ func TestPlanAppliesTwice(t *testing.T) {
 	c.restartNode(3, nil)
 	c.runFor(5 * time.Second)
 	requireEqual(t, "set-aside replicas of node 3", len(c.getNode(3).disk.ListSetAside()), 1)
+}
+
+// The second voter loses its stored descriptor. A plan of cluster version 8 has no StartTerm.
+func TestLostDescriptorRepeatsPlan(t *testing.T) {
+	for _, hasStartTerm := range []bool{true, false} {
+		c := newSettledCluster(t, Config{})
+		c.restartWithPlan(2, 3)
+		c.commitProposals(c.waitForLeader(2), 1)
+		c.runFor(time.Second)
+		if planned := c.getNode(3).plan[1]; !hasStartTerm {
+			planned.StartTerm = 0
+			c.getNode(3).plan[1] = planned
+		}
+		c.crashNode(3)
+		c.getNode(3).disk.DamageRange(storage.GetPointRange(directory.GetKey(1)))
+		c.startNode(3)
+		c.runFor(5 * time.Second)
+		requireEqual(t, "set-aside replicas of node 3", len(c.getNode(3).disk.ListSetAside()), 1)
+		c.commitProposals(c.waitForLeader(2), 1)
+	}
 }
 
 func newSalvagingCluster(t *testing.T) *testCluster {

@@ -133,7 +133,7 @@ func (g *group) joinRaft() {
 		return
 	}
 	g.recovery.RecordJoin()
-	g.term = max(g.term, g.descriptor.MinTerm)
+	g.term = max(g.term, g.descriptor.MinTerm, g.host.config.Plan[g.id].StartTerm)
 	for _, m := range g.members {
 		g.term = max(g.term, m.Report.Term)
 	}

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -28,4 +31,11 @@ func (e *Engine) DiscardGaps(shard ident.GroupID) {
 		m.shard.DiscardGaps()
 		executor.wakeLoop()
 	}
+}
+
+// getSettled returns the recovery.Replica.Settled of a hosted group. The caller holds the engine's mutex.
+func (e *Engine) getSettled(group ident.GroupID) clock.Timestamp {
+	m := e.machines[slices.IndexFunc(e.machines, func(m *machine) bool { return m.group == group })]
+	defer m.lockReplica()()
+	return m.replica.(interface{ GetSettled() clock.Timestamp }).GetSettled()
 }

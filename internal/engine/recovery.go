@@ -32,8 +32,11 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 		defer n.Config.Wake()
 		return recovery.Report{}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
 	case step.Freezes:
-		// Without a running engine, no replica counts as recovered.
-		running, _ := n.Engine.buildReport(state)
+		running, err := n.Engine.buildReport(state)
+		if err != nil {
+			// Unless this process has frozen the directory, no replica counts as recovered.
+			running, _ = n.Cache.FindReport(state)
+		}
 		if err := n.Freeze(); err != nil {
 			return recovery.Report{}, err
 		}
@@ -104,7 +107,8 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 			Last:              topology.LogPosition{Term: status.LastTerm, Index: status.LastIndex},
 			LoggedDescriptors: e.host.ListLoggedDescriptors(status.Group),
 			MayLackEntries:    status.MayLackEntries, IsCheckpointDamaged: status.IsCheckpointDamaged,
-			IsRecovered: status.IsRecovered,
+			IsRecovered: status.IsRecovered && e.progress.HasVerifiedLog(status.Group),
+			Settled:     e.getSettled(status.Group),
 		}
 		if status.IsCheckpointDamaged {
 			replica.HasData = !status.IsCheckpointLost

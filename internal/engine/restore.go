@@ -29,6 +29,7 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e := newBaseEngine(&config)
 	e.initFence(&config)
 	e.initFollowerEnvironment(&config)
+	e.followerEnv.PlannedLosses = plan.GetLosses()
 	e.initRouter(&config)
 	e.initGeneration(&config, state)
 	e.initProgress(&config, state, plan)

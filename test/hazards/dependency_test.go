@@ -40,6 +40,11 @@ func (s *scenario) requireLossAtZ(group ident.GroupID) {
 func (s *scenario) requireReportedCommit(timestamp clock.Timestamp, shards ...ident.GroupID) {
 	s.t.Helper()
 	s.recoverAt(nodeP)
+	s.requireCoveredCommit(timestamp, shards...)
+}
+
+func (s *scenario) requireCoveredCommit(timestamp clock.Timestamp, shards ...ident.GroupID) {
+	s.t.Helper()
 	for _, shard := range shards {
 		if slices.ContainsFunc(s.getGapReport(shard).Gaps, func(g gap.Gap) bool { return g.Contains(coordinatorA, timestamp) }) {
 			return

@@ -42,11 +42,13 @@ func (s *scenario) getGapReport(shard ident.GroupID) gap.Report {
 	return reports[shard]
 }
 
-// requireGap fails unless shardID has one gap, which has causes, covers a commit of A at timestamp, and has writes.
+// requireGap fails unless the gap of shardID for coordinator A has an accepted loss and causes, covers a commit at
+// timestamp, and has writes.
 func (s *scenario) requireGap(shardID ident.GroupID, causes gap.Causes, timestamp clock.Timestamp, writes ...string) gap.Gap {
 	s.t.Helper()
 	report := s.getGapReport(shardID)
-	if len(report.Gaps) != 1 || report.Gaps[0].Causes != causes || !report.Gaps[0].Contains(coordinatorA, timestamp) {
+	causes |= gap.AcceptedLoss
+	if len(report.Gaps) == 0 || report.Gaps[0].Causes != causes || !report.Gaps[0].Contains(coordinatorA, timestamp) {
 		s.t.Fatalf("shard %d has the gaps %+v, expected one with the causes %v around %d",
 			shardID, report.Gaps, causes.ListNames(), timestamp)
 	}
@@ -115,7 +117,7 @@ func TestLostDecisionTearsCommit(t *testing.T) {
 		t.Fatal("the gap covers a commit that the coordinator has kept")
 	}
 	s.requireGap(shardY, gap.AbortedIntents, timestamp, "y=1")
-	s.requireNoGaps(shardZ)
+	s.requireGap(shardZ, 0, timestamp)
 }
 
 // Shard X has no intent about which it would ask, and misses the first messages of the recovered coordinator.
@@ -181,8 +183,12 @@ func TestShardLosesAcknowledgedCommit(t *testing.T) {
 
 // The recovered shard lacks the write of x, and receives the commit. It may have the transaction's earlier writes.
 func TestCommitFindsNoIntent(t *testing.T) {
-	for name, keptRecords := range map[string][]record{"no intent": {y}, "incomplete intent": {y, x2}} {
+	for name, test := range map[string]struct {
+		keptRecords []record
+		causes      gap.Causes
+	}{"no intent": {[]record{y}, gap.LostIntents}, "incomplete intent": {[]record{y, x2}, 0}} {
 		t.Run(name, func(t *testing.T) {
+			keptRecords := test.keptRecords
 			s := newLossScenario(t)
 			writer := s.beginRoot(nodeA)
 			writer.writeRecords(1, keptRecords...)
@@ -192,7 +198,7 @@ func TestCommitFindsNoIntent(t *testing.T) {
 			s.partitionNode(nodeX, nodeA)
 			timestamp := writer.commitTransaction().Timestamp
 			s.recoverWithout(nodeX, nodeY)
-			s.requireGap(shardX, gap.LostIntents, timestamp)
+			s.requireGap(shardX, test.causes, timestamp)
 			s.requireNoGaps(shardY, shardZ)
 			s.requireCommittedValue(0, x)
 			s.requireCommittedValue(1, keptRecords...)
@@ -240,14 +246,18 @@ func TestLosslessFaultReportsGap(t *testing.T) {
 }
 
 // The recovery may lose commits of coordinator A and of shard X, and Z has them all.
-func TestCompleteSurvivorReportsGap(t *testing.T) {
+func TestGapCoversSettledCommit(t *testing.T) {
 	s := newScenario(t, withFixedPlacement,
 		withReplicas(coordinatorA, nodeA, nodeX, nodeZ), withReplicas(shardX, nodeX, nodeA, nodeZ))
-	writer := s.beginRoot(nodeA)
-	writer.writeRecords(1, x, y)
-	writer.commitTransaction()
+	settled := s.commitAtA(x, y)
+	s.runFor(deliveryDelay)
+	s.commitAtA(x2)
 	s.runFor(evidenceDelay)
+	lostAt := s.getNow(nodeA)
 	s.recoverWithout(nodeA, nodeX)
-	s.commitWriter(x, y)
-	s.requireNoGaps(shardX, shardY, shardZ)
+	for _, shard := range []ident.GroupID{shardX, shardY, shardZ} {
+		if g := s.requireGap(shard, 0, lostAt); g.Contains(coordinatorA, settled) {
+			t.Fatalf("the gap %+v of shard %d covers the commit at %d, which the sources knew to be committed", g, shard, settled)
+		}
+	}
 }

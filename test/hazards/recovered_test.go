@@ -140,7 +140,7 @@ func TestOldSourceLeads(t *testing.T) {
 			s.runFor(progressTimeout)
 			s.commitWriter(x2)
 			rollBack()
-			result, err := s.cluster.GetNode(nodeA).Recover(recovery.Request{AllowsApply: true})
+			result, err := s.cluster.GetNode(nodeA).Recover(recovery.Request{AcceptsLoss: true})
 			s.requireSetup(err == nil && result.IsApplied == isFrozen, "the command has the result %+v: %v", result, err)
 			s.partitionNode(nodeZ, nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ)
 			if s.runUntil(2*progressTimeout, func() bool { return s.getReplica(nodeZ).Leader == nodeZ }) {

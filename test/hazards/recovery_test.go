@@ -46,7 +46,9 @@ func (s *scenario) planRecovery(gateway ident.NodeID) recovery.GroupPlan {
 		s.t.Fatalf("node %d has no plan: %v", gateway, err)
 	}
 	index := slices.IndexFunc(result.Plan.Groups, func(group recovery.GroupPlan) bool { return group.ID == shardX })
-	s.requireSetup(index >= 0, "shard X needs no recovery")
+	if index < 0 {
+		s.t.Fatalf("the plan %+v omits shard X", result.Plan)
+	}
 	return result.Plan.Groups[index]
 }
 

@@ -145,7 +145,7 @@ type Gap struct {
 	// The interval is above from_timestamp, and up to to_timestamp.
 	FromTimestamp int64 `protobuf:"varint,3,opt,name=from_timestamp,json=fromTimestamp,proto3" json:"from_timestamp,omitempty"`
 	ToTimestamp   int64 `protobuf:"varint,4,opt,name=to_timestamp,json=toTimestamp,proto3" json:"to_timestamp,omitempty"`
-	// Any of "lost_decisions", "lost_commits", "lost_intents", "aborted_intents" and "lost_records".
+	// Any of "accepted_loss", "lost_decisions", "lost_commits", "lost_intents", "aborted_intents" and "lost_records".
 	Causes []string `protobuf:"bytes,5,rep,name=causes,proto3" json:"causes,omitempty"`
 	// The intents that the shard has aborted within the gap.
 	IntentCount uint32 `protobuf:"varint,6,opt,name=intent_count,json=intentCount,proto3" json:"intent_count,omitempty"`

@@ -20,6 +20,8 @@ type groupView struct {
 	survivors []ident.NodeID
 	// newest is the newest descriptor that is known to be committed.
 	newest topology.Descriptor
+	// previous is the group's part in earlier plans, or zero.
+	previous GroupPlan
 	// replicas has the best one first.
 	replicas []locatedReplica
 	// evidence has committed positions of the group. Each MinEntryCount is unused.
@@ -27,8 +29,9 @@ type groupView struct {
 	maxTerm  uint64
 }
 
-func newGroupView(id ident.GroupID, initial topology.Descriptor, reports []Report, preferred []ident.NodeID) *groupView {
-	v := &groupView{id: id, survivors: listNodes(reports), newest: initial}
+func newGroupView(group topology.Group, previous GroupPlan, reports []Report, preferred []ident.NodeID) *groupView {
+	id := group.ID
+	v := &groupView{id: id, survivors: listNodes(reports), newest: group.Initial, previous: previous, maxTerm: previous.StartTerm}
 	for _, report := range reports {
 		if int(id) <= len(report.Groups) {
 			v.addReport(report.Node, report.Groups[id-1])
@@ -54,8 +57,8 @@ func (v *groupView) addReport(node ident.NodeID, report GroupReport) {
 	}
 }
 
-// sortReplicas compares the entries of leaders that served before the logs' ends, because the entries of other leaders
-// make a log longer and add no commit. Logs of different generations are not comparable.
+// sortReplicas uses Raft's order among the intact logs of one generation. An entry that no mark counts, such as the empty
+// one of a new leader, may be the only record that earlier entries were replaced.
 func (v *groupView) sortReplicas(preferred []ident.NodeID) {
 	chosen := v.listGenerations(preferred)
 	slices.SortStableFunc(v.replicas, func(right, left locatedReplica) int {
@@ -63,17 +66,20 @@ func (v *groupView) sortReplicas(preferred []ident.NodeID) {
 			compareBools(slices.Contains(chosen, left.Generation), slices.Contains(chosen, right.Generation)),
 			cmp.Compare(left.Generation, right.Generation),
 			compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged),
-			compareBools(v.hasMinLog(left), v.hasMinLog(right)),
-			lossdetection.CompareMarks(left.GetLastMark(), right.GetLastMark()),
+			compareBools(!v.skipsCommits(left), !v.skipsCommits(right)),
 			comparePositions(left.Last, right.Last),
-			compareBools(left.isIntact(), right.isIntact()))
+			compareBools(left.isIntact(), right.isIntact()),
+			compareBools(v.newest.HasVoter(left.node), v.newest.HasVoter(right.node)),
+			compareBools(left.node == v.newest.GetPreferredLeader(), right.node == v.newest.GetPreferredLeader()))
 	})
 }
 
-// hasMinLog reports that r has the log from which the last recovery continued. No mark shows that, because the history
-// of a group starts again when it accepts a loss.
-func (v *groupView) hasMinLog(r locatedReplica) bool {
-	return comparePositions(r.Last, v.newest.MinLog) >= 0
+// skipsCommits reports a log that continues in a later term without a committed entry, and has no commit since. Only
+// old disks elect such a leader, so Raft's order says nothing about that log.
+func (v *groupView) skipsCommits(r locatedReplica) bool {
+	return slices.ContainsFunc(v.evidence, func(known lossdetection.Loss) bool {
+		return r.CountMissing(known.Mark) > 0 && r.Last.Term > known.Term && r.GetLastMark().Term <= known.Term
+	})
 }
 
 func comparePositions(left, right topology.LogPosition) int {
@@ -122,12 +128,11 @@ func (v *groupView) electsIncompleteLog() bool {
 	return slices.ContainsFunc(v.evidence, func(known lossdetection.Loss) bool { return elected.CountMissing(known.Mark) > 0 })
 }
 
-// listAssumedVoters returns the voters that have restarted and not recovered since, if an old disk of one could hide a commit.
+// listAssumedVoters returns the voters that have restarted and not recovered since, if their old disks could hide a commit.
 func (v *groupView) listAssumedVoters() (voters []ident.NodeID) {
+	isVerified := func(r locatedReplica) bool { return !r.MayLackEntries && r.IsRecovered }
 	for _, r := range v.replicas {
-		isDecisive := func(d topology.Descriptor) bool {
-			return d.HasVoter(r.node) && v.countUnknownVoters(d)+1 > len(d.Voters)/2
-		}
+		isDecisive := func(d topology.Descriptor) bool { return d.HasVoter(r.node) && !v.hasQuorum(d, isVerified) }
 		if !r.IsRecovered && slices.ContainsFunc(v.listDescriptors(), isDecisive) {
 			voters = append(voters, r.node)
 		}
@@ -135,19 +140,23 @@ func (v *groupView) listAssumedVoters() (voters []ident.NodeID) {
 	return voters
 }
 
-// hasUnknownQuorum reports that some quorum has no remaining voter with a complete log.
+// hasUnknownQuorum reports that a commit may be in no remaining complete log.
 func (v *groupView) hasUnknownQuorum(d topology.Descriptor) bool {
-	return v.countUnknownVoters(d) > len(d.Voters)/2
+	return !v.hasQuorum(d, func(r locatedReplica) bool { return !r.MayLackEntries })
 }
 
-func (v *groupView) countUnknownVoters(d topology.Descriptor) int {
-	unknownCount := len(d.Voters)
+// hasQuorum reports that the matching voters of d took part in each of its commits, and in each earlier one. Half of the
+// voters prove only the former: a node adopts a descriptor without the entries before it, which other quorums have committed.
+func (v *groupView) hasQuorum(d topology.Descriptor, matches func(locatedReplica) bool) bool {
+	isSameVersion := func(other topology.Descriptor) bool { return other.GetVersion() == d.GetVersion() }
+	voterCount, hasEarlierEntries := 0, v.previous.ID != 0 && isSameVersion(v.previous.Descriptor)
 	for _, r := range v.replicas {
-		if d.HasVoter(r.node) && !r.MayLackEntries {
-			unknownCount--
+		if d.HasVoter(r.node) && matches(r) {
+			voterCount++
 		}
+		hasEarlierEntries = hasEarlierEntries || slices.ContainsFunc(r.LoggedDescriptors, isSameVersion)
 	}
-	return unknownCount
+	return 2*voterCount > len(d.Voters) || 2*voterCount == len(d.Voters) && hasEarlierEntries
 }
 
 func (v *groupView) hasLostMember(d topology.Descriptor) bool {
@@ -164,11 +173,9 @@ func (v *groupView) isDisputed() bool {
 	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool { return r.Generation != v.newest.Generation })
 }
 
-// omitsLaterLog reports a replica that is no source only because of its checkpoint, and that may have more commits.
+// omitsLaterLog reports a replica that precedes the source in Raft's order, and so may have more commits.
 func (v *groupView) omitsLaterLog() bool {
-	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool {
-		return r.IsCheckpointDamaged && comparePositions(r.Last, v.getSource().Last) > 0
-	})
+	return slices.ContainsFunc(v.replicas, func(r locatedReplica) bool { return comparePositions(r.Last, v.getSource().Last) > 0 })
 }
 
 // lacksCommits reports that the remaining replicas together may not have every commit.
@@ -177,60 +184,11 @@ func (v *groupView) lacksCommits() bool {
 		v.findLoss().Witness != 0 ||
 		v.hasLoggedLoss() ||
 		v.electsIncompleteLog() ||
-		!v.hasMinLog(v.getSource()) ||
+		comparePositions(v.getSource().Last, v.newest.MinLog) < 0 ||
 		v.getSource().IsCheckpointDamaged ||
 		v.isDisputed()
 }
 
 func (v *groupView) needsRecovery() bool {
 	return v.lacksCommits() || slices.ContainsFunc(v.listDescriptors(), v.hasLostMember) || v.newest.HasSoleVoter()
-}
-
-func (v *groupView) planGroup(hosts *hostSelector, acceptsLoss bool) GroupPlan {
-	source := v.getSource()
-	plan := GroupPlan{ID: v.id, Descriptor: v.newest, Loss: v.findLoss(), LoggedAt: source.Applied.ReceivedAt}
-	plan.MayLoseCommits = v.lacksCommits() || v.omitsLaterLog()
-	switch assumed := v.listAssumedVoters(); {
-	case plan.MayLoseCommits:
-	case acceptsLoss:
-		plan.MayLoseCommits = len(assumed) > 0
-	default:
-		plan.Assumed = assumed
-	}
-	d := &plan.Descriptor
-	d.Epoch, d.Origin, d.Learners, d.MinLog = d.Epoch+topology.RecoveryEpochGap, 0, nil, topology.LogPosition{}
-	if plan.MayLoseCommits {
-		d.Generation, d.MinTerm = d.Epoch, v.maxTerm+lossdetection.TermMargin
-	}
-	if source.HasData {
-		v.keepReplicas(&plan)
-	}
-	for d.Voters = plan.Kept; len(d.Voters) < 2; {
-		d.Voters = hosts.addVoter(d.Voters, d.Placement)
-	}
-	return plan
-}
-
-func (v *groupView) keepReplicas(plan *GroupPlan) {
-	source := v.getSource()
-	plan.Kept, plan.IsCheckpointDamaged = []ident.NodeID{source.node}, source.IsCheckpointDamaged
-	if !source.isIntact() {
-		plan.SalvagedLog = &source.Last
-	}
-	// The salvage of a checkpoint may shorten the log. The blank second voter then accepts no other source either.
-	if !source.IsCheckpointDamaged {
-		plan.Descriptor.MinLog = source.Last
-	}
-	for _, r := range v.replicas[1:] {
-		// After a loss, two logs may have different entries with one term and index, which Raft cannot repair.
-		isPrefix := plan.Loss.Witness == 0 && !v.hasLoggedLoss() &&
-			r.Generation == source.Generation && comparePositions(r.Last, source.Last) <= 0
-		switch {
-		case !r.HasData:
-		case len(plan.Kept) == 1 && isPrefix && r.isIntact() && !source.IsCheckpointDamaged:
-			plan.Kept = append(plan.Kept, r.node)
-		default:
-			plan.SetAside = append(plan.SetAside, r.node)
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/invariant"
@@ -28,10 +29,16 @@ type Plan struct {
 	Inherited []GroupPlan `json:",omitempty"`
 }
 
-// GroupPlan continues one group on two voters. The first is the source.
+// GroupPlan continues one group on two or three voters. The first is the source.
 type GroupPlan struct {
 	ID         ident.GroupID
 	Descriptor topology.Descriptor
+	// StartTerm is above every term that a lost node can have used. It is 0 in a plan of cluster version 8.
+	StartTerm uint64 `json:",omitzero"`
+	// Losses has the gaps of this plan and of earlier ones.
+	Losses gap.PlannedLosses `json:",omitempty"`
+	// IsOnlyUnverified reports a group that needs no recovery, except that a lost node may have had evidence of a loss.
+	IsOnlyUnverified bool `json:",omitzero"`
 	// Kept has the voters that keep their replicas. It is empty if the group starts again without data.
 	Kept []ident.NodeID
 	// SetAside has the other nodes with data of the group.
@@ -74,6 +81,24 @@ func (p *Plan) ListAssumedNodes() (nodes []ident.NodeID) {
 	return slices.Compact(slices.Sorted(slices.Values(nodes)))
 }
 
+// indexGroups returns the last plan of each group that a recovery has changed.
+func (p *Plan) indexGroups() map[ident.GroupID]GroupPlan {
+	groups := map[ident.GroupID]GroupPlan{}
+	for _, group := range slices.Concat(p.Inherited, p.Groups) {
+		groups[group.ID] = group
+	}
+	return groups
+}
+
+// GetLosses returns the GroupPlan.Losses of each group.
+func (p *Plan) GetLosses() map[ident.GroupID]gap.PlannedLosses {
+	losses := map[ident.GroupID]gap.PlannedLosses{}
+	for id, group := range p.indexGroups() {
+		losses[id] = group.Losses
+	}
+	return losses
+}
+
 // ReadPlan returns the plan that started the generation of state. It is empty if the node has not applied one.
 func ReadPlan(state generation.State) (*Plan, error) {
 	plan := &Plan{}
@@ -101,7 +126,7 @@ func (p *Plan) ApplyTo(node ident.NodeID, lifecycle *generation.Lifecycle) error
 func (p *Plan) GetNodeGroups(node ident.NodeID) map[ident.GroupID]consensus.PlannedGroup {
 	groups := map[ident.GroupID]consensus.PlannedGroup{}
 	for index, group := range slices.Concat(p.Inherited, p.Groups) {
-		planned := consensus.PlannedGroup{Descriptor: group.Descriptor, KeepsReplica: slices.Contains(group.Kept, node)}
+		planned := consensus.PlannedGroup{Descriptor: group.Descriptor, StartTerm: group.StartTerm, KeepsReplica: slices.Contains(group.Kept, node)}
 		if node == group.Descriptor.Voters[0] {
 			planned.SalvagedLog = group.SalvagedLog
 			// An earlier plan has named another token.

@@ -27,19 +27,22 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 			plan.Abandoned = highest
 		}
 	}
-	hosts := newHostSelector(layout, reports)
+	previous, err := readAppliedPlan(reports)
+	if err != nil {
+		return nil, err
+	}
+	hosts, previousGroups := newHostSelector(layout, reports), previous.indexGroups()
 	for _, group := range layout.Groups {
-		view := newGroupView(group.ID, group.Initial, reports, request.Preferred)
+		view := newGroupView(group, previousGroups[group.ID], reports, request.Preferred)
 		if err := view.checkChoice(layout, request.Preferred); err != nil {
 			return nil, err
 		}
-		if view.needsRecovery() {
-			plan.Groups = append(plan.Groups, view.planGroup(hosts, request.AcceptsLoss))
+		// Any lost node may have had the only evidence of commits that restarted voters lack.
+		if view.needsRecovery() || len(plan.Lost) > 0 && len(view.listAssumedVoters()) > 0 {
+			plan.Groups = append(plan.Groups, view.planGroup(hosts, request.AcceptsLoss, len(layout.Groups)))
 		}
 	}
-	if err := plan.inheritGroups(reports); err != nil {
-		return nil, err
-	}
+	plan.inheritGroups(previous)
 	// Overlapping commands that compute the same plan start the same generation. The tokens make the nonce random.
 	digest := sha256.Sum256(plan.encodeJSON())
 	plan.Generation.Nonce = binary.BigEndian.Uint64(digest[:]) | 1
@@ -83,13 +86,8 @@ func readAppliedPlan(reports []Report) (*Plan, error) {
 	return ReadPlan(latest)
 }
 
-func (p *Plan) inheritGroups(reports []Report) error {
-	previous, err := readAppliedPlan(reports)
-	if err != nil {
-		return err
-	}
+func (p *Plan) inheritGroups(previous *Plan) {
 	p.Inherited = slices.DeleteFunc(slices.Concat(previous.Inherited, previous.Groups), func(earlier GroupPlan) bool {
 		return slices.ContainsFunc(p.Groups, func(group GroupPlan) bool { return group.ID == earlier.ID })
 	})
-	return nil
 }

@@ -9,8 +9,10 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -182,6 +184,15 @@ func TestPlanReportsLoss(t *testing.T) {
 			groupState{lost: nodeList{1, 4}, replicas: replicaMap{2: newReplica(2, 5, withLoggedVoters(1, 2, 4)), 3: current}},
 			groupOutcome{voters: nodeList{2, 3}, kept: nodeList{2, 3}, mayLose: true},
 		},
+		"half of the voters, without the descriptor's entry": {
+			groupState{lost: nodeList{1, 2}, replicas: replicaMap{3: current, 5: current}, descriptor: newDescriptor(1, nodeList{1, 2, 3, 5}, nil)},
+			groupOutcome{voters: nodeList{3, 5}, kept: nodeList{3, 5}, mayLose: true},
+		},
+		"half of the voters, with the descriptor's entry": {
+			groupState{lost: nodeList{1, 2}, replicas: replicaMap{3: newReplica(2, 5, withLoggedVoters(1, 2, 3, 5)), 5: current},
+				descriptor: newDescriptor(1, nodeList{1, 2, 3, 5}, nil)},
+			groupOutcome{voters: nodeList{3, 5}, kept: nodeList{3, 5}},
+		},
 		"evidence of later entries": {
 			groupState{replicas: replicaMap{1: current, 2: current, 3: current}, evidence: newMark(2, 6)},
 			groupOutcome{voters: nodeList{1, 2}, kept: nodeList{1}, setAside: nodeList{2, 3}, mayLose: true},
@@ -233,9 +244,13 @@ func TestPlanSelectsSource(t *testing.T) {
 			groupState{lost: lost, replicas: replicaMap{2: newReplica(1, 9), 3: newReplica(2, 5)}},
 			groupOutcome{voters: nodeList{3, 2}, kept: nodeList{3, 2}},
 		},
-		"entries of a leader that did not serve": {
-			groupState{lost: lost, replicas: replicaMap{2: newReplica(2, 5, withLast(3, 7)), 3: newReplica(2, 6)}},
-			groupOutcome{voters: nodeList{3, 2}, kept: nodeList{3}, setAside: nodeList{2}},
+		"empty entry of a later leader": {
+			groupState{lost: lost, replicas: replicaMap{2: newReplica(2, 5, withLast(3, 6)), 3: newReplica(2, 7)}},
+			groupOutcome{voters: nodeList{2, 3}, kept: nodeList{2, 3}},
+		},
+		"later leader without a committed entry": {
+			groupState{lost: lost, replicas: replicaMap{2: newReplica(2, 5, withLast(3, 7)), 3: newReplica(2, 6)}, evidence: newMark(2, 6)},
+			groupOutcome{voters: nodeList{3, 2}, kept: nodeList{3}, setAside: nodeList{2}, mayLose: true},
 		},
 		"history that has started again": {
 			groupState{lost: lost, descriptor: unfinished, replicas: replicaMap{
@@ -277,6 +292,28 @@ func TestPlanSetsMinimums(t *testing.T) {
 	expected.Generation, expected.MinTerm = expected.Epoch, 30+lossdetection.TermMargin
 	if actual := state.computePlan(t).Groups[0].Descriptor; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("with a loss the descriptor is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestPlanRecordsGap(t *testing.T) {
+	newSource := func(options ...replicaOption) replicaMap {
+		source := newReplica(3, 5, options...)
+		source.Settled, source.Applied.Mark = 70, newMark(3, 4)
+		return replicaMap{3: source}
+	}
+	for name, test := range map[string]struct {
+		state  groupState
+		causes gap.Causes
+		from   clock.Timestamp
+	}{
+		"lost quorum":        {groupState{replicas: newSource()}, gap.AcceptedLoss, 70},
+		"another history":    {groupState{replicas: newSource(), evidence: newMark(2, 9)}, gap.AcceptedLoss, 0},
+		"damaged checkpoint": {groupState{replicas: newSource(withDamagedCheckpoint)}, gap.AcceptedLoss | gap.LostRecords, 0},
+	} {
+		test.state.lost = nodeList{1, 2}
+		if causes, from := test.state.computePlan(t).GetLosses()[1].FindGap(0, 1); causes != test.causes || from != test.from {
+			t.Errorf("%s: the gap has the causes %v from %d, expected %v from %d", name, causes, from, test.causes, test.from)
+		}
 	}
 }
 

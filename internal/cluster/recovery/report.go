@@ -4,7 +4,7 @@
 // Run freezes every node that is not lost, computes a Plan from their reports, and has each node apply it.
 //
 // Invariant: a plan is computed from frozen directories, and a directory applies it only while it has the contents that
-// it reported. Each group of a plan has two voters, and elects no leader that lacks an entry of the group's source.
+// it reported. Each group of a plan has at least two voters, and elects no leader that lacks an entry of the group's source.
 package recovery
 
 import (
@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -74,13 +75,15 @@ type Replica struct {
 	Generation uint64
 	Term       uint64
 	Last       topology.LogPosition
-	// LoggedDescriptors are in the log, and may have been committed.
+	// Settled is the commit timestamp up to which the entries that are known to be committed describe every commit.
+	Settled clock.Timestamp `json:",omitzero"`
+	// LoggedDescriptors are in the log.
 	LoggedDescriptors []topology.Descriptor `json:",omitempty"`
 	lossdetection.LogSummary
 	// MayLackEntries reports a replica that is blank or has a damaged log, and so may lack entries that it acknowledged.
 	MayLackEntries      bool
 	IsCheckpointDamaged bool
-	// IsRecovered reports that the replica had caught up with its group since the node's last start.
+	// IsRecovered reports that the replica had caught up with a serving leader since the node's last start.
 	IsRecovered bool
 }
 

@@ -77,7 +77,7 @@ func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Resul
 		}
 		return c.startGeneration(reports)
 	}
-	if !request.AcceptsLoss && !request.AllowsApply {
+	if !request.allowsPlan(applied) {
 		return Result{Plan: applied}, nil
 	}
 	if _, err := c.runStep(pending, Step{Plan: applied}); err != nil {
@@ -152,7 +152,8 @@ func (c *command) formatNodes(nodes ...ident.NodeID) string {
 // startGeneration takes the reports of nodes that may be running. The plan that it applies comes from frozen ones.
 func (c *command) startGeneration(reports []Report) (Result, error) {
 	preview, err := c.computePreview(reports)
-	if err != nil || len(preview.Groups) == 0 && !slices.ContainsFunc(reports, c.isWaiting) {
+	needsRecovery := func(group GroupPlan) bool { return !group.IsOnlyUnverified }
+	if err != nil || !slices.ContainsFunc(preview.Groups, needsRecovery) && !slices.ContainsFunc(reports, c.isWaiting) {
 		return Result{}, err
 	}
 	if !c.request.allowsPlan(preview) {

@@ -298,3 +298,24 @@ func TestReportCacheFollowsDirectory(t *testing.T) {
 		}
 	}
 }
+
+// The first command has reached only node c with its plan.
+func TestApplyCompletesLossyPlan(t *testing.T) {
+	state := newHealthyState()
+	state.lost = nodeList{1, 2}
+	c := newTestCluster(t, state)
+	c.beforeStep = func(node ident.NodeID, step Step) error {
+		if step.Plan != nil && node != 3 {
+			return errNoAnswer
+		}
+		return nil
+	}
+	if _, err := c.runCommand(Request{Lost: state.lost, AcceptsLoss: true}); !errors.Is(err, ErrInterrupted) {
+		t.Fatalf("setup: the error is %v, expected an interruption", err)
+	}
+	c.beforeStep = nil
+	result, err := c.runCommand(Request{Lost: state.lost, AllowsApply: true})
+	if phase := c.lifecycles[5].GetState().Phase; err != nil || result.IsApplied || phase != generation.PhaseFrozen {
+		t.Fatalf("the result is %+v with the error %v, and node e has phase %q; expected a refusal", result, err, phase)
+	}
+}

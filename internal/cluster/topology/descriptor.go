@@ -32,8 +32,8 @@ type Descriptor struct {
 	Epoch uint64
 	// Origin is, in epoch 0, the version of the topology that last changed the voters. It is 0 in later epochs.
 	Origin uint64
-	// Generation is the epoch of the last forced recovery that may have lost commits of the group, or 0. Logs of
-	// different generations may conflict.
+	// Generation is the epoch of the last forced recovery that could not exclude a loss of the group's commits, or 0.
+	// Logs of different generations may conflict.
 	Generation uint64
 	// MinLog is the end of the log from which the last forced recovery continued. No shorter log wins an election.
 	MinLog LogPosition
@@ -70,10 +70,6 @@ func (d *Descriptor) HasVoter(node ident.NodeID) bool { return slices.Contains(d
 func (d *Descriptor) HasMember(node ident.NodeID) bool {
 	return d.HasVoter(node) || slices.Contains(d.Learners, node)
 }
-
-// MayLackOldData reports that the last forced recovery continued from a damaged checkpoint or without data, so that
-// the end of the remaining log does not bound the loss.
-func (d *Descriptor) MayLackOldData() bool { return d.MinTerm != 0 && d.MinLog == LogPosition{} }
 
 // HasSoleVoter reports that a replicated group would commit with one copy. Only data of a cluster version below 8 has
 // such a descriptor, and the group waits for a forced recovery.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -11,23 +12,22 @@ import (
 // maxLossCount bounds Replica.losses, which every Outcomes message repeats.
 const maxLossCount = 8
 
-// logLosses precedes a leader's first message. After a forced recovery that may have lost decisions, it records where
-// the remaining log ends, from which the shards derive their gaps (package gap).
+// logLosses precedes a leader's first message. After a forced recovery that may have lost decisions, it records the start
+// of the plan's gap, or else the end of the remaining log, with which the shards compare their logs (package gap).
 func (l *Leader) logLosses() {
-	c := l.replica
-	descriptor := &l.env.Topology.GetGroup(c.group).Descriptor
-	if descriptor.MinTerm > protocol.GetLastLossTerm(c.losses) {
-		loss := protocol.Loss{MinTerm: descriptor.MinTerm, From: max(c.closed, c.promised)}
-		if descriptor.MayLackOldData() {
-			loss.From = 0
-		}
-		c.losses = appendLoss(c.losses, loss)
+	c, layout := l.replica, l.env.Topology
+	if minTerm, loggedTerm := layout.GetGroup(c.group).Descriptor.MinTerm, protocol.GetLastLossTerm(c.losses); minTerm > loggedTerm {
+		_, from := l.env.PlannedLosses[c.group].FillUnknown(minTerm, len(layout.Groups)).FindGap(loggedTerm, c.group)
+		c.losses = appendLoss(c.losses, protocol.Loss{MinTerm: minTerm, From: min(from, max(c.closed, c.promised))})
 	}
 	// The loss may be in memory from an earlier term whose entry did not commit.
 	if len(c.losses) > 0 {
 		wire.PutList(l.batcher.BeginRecord(recordLosses), c.losses, protocol.PutLoss)
 	}
 }
+
+// GetSettled returns a timestamp up to which the applied entries have every decision.
+func (c *Replica) GetSettled() clock.Timestamp { return c.closed }
 
 // appendLoss merges the two oldest losses above maxLossCount, which can only widen a gap.
 func appendLoss(losses []protocol.Loss, loss protocol.Loss) []protocol.Loss {

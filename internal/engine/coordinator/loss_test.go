@@ -30,7 +30,7 @@ func TestCheckpointKeepsAcksAndLosses(t *testing.T) {
 	c := restoreReplica(nil)
 	c.closed = 9
 	c.undelivered.removeAcked(environmenttest.Shard, 7)
-	// The descriptor has no MinLog, so the loss has no lower bound.
+	// The node has no plan, so the loss has no lower bound.
 	node.Topology.GetGroup(environmenttest.Coordinator).Descriptor.MinTerm = 1025
 	c.BecomeLeader(1025)
 	state, _ := c.BeginCheckpoint()

@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
@@ -48,6 +49,8 @@ type Environment struct {
 	Instance uint64
 	// Generation is the nonce of the node's generation, or 0 like Instance.
 	Generation uint64
+	// PlannedLosses has the losses in the node's plan, by group. It never changes.
+	PlannedLosses map[ident.GroupID]gap.PlannedLosses
 	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.
 	ReadWallClock func() time.Duration
 	// ReadMonotonicClock returns a new reading that, unlike those of Clock, counts a pause in full.

@@ -1,7 +1,8 @@
 // Package gap has the replicated record of the transactions that a forced recovery may have left partly installed.
 //
 // Invariant: the commit timestamp of every such transaction lies in a Gap of its coordinator at one of its shards.
-// Package shard detects the gaps, and only an operator removes them.
+// A plan that may lose commits records the gap (PlannedLoss). Package shard logs it and adds details, and only an
+// operator removes it.
 package gap
 
 import (
@@ -20,15 +21,17 @@ const (
 	LostDecisions Causes = 1 << iota
 	// LostCommits is a shard whose recovered log lacks commits that it had acknowledged.
 	LostCommits
-	// LostIntents is a commit whose intent the shard's recovered log may lack, wholly or in part.
+	// LostIntents is a commit whose intent the shard's recovered log lacks.
 	LostIntents
 	// AbortedIntents is an intent that the shard has aborted although its transaction may have committed.
 	AbortedIntents
 	// LostRecords is a shard that was recovered from a damaged checkpoint.
 	LostRecords
+	// AcceptedLoss is a plan that may have lost entries of the shard or of the coordinator.
+	AcceptedLoss
 )
 
-var causeNames = [...]string{"lost_decisions", "lost_commits", "lost_intents", "aborted_intents", "lost_records"}
+var causeNames = [...]string{"lost_decisions", "lost_commits", "lost_intents", "aborted_intents", "lost_records", "accepted_loss"}
 
 // ListNames returns the names under which an operator sees the causes.
 func (c Causes) ListNames() (names []string) {
@@ -71,7 +74,7 @@ func ReadGap(r *wire.Reader) Gap {
 }
 
 // Check has the Descriptor.MinTerm of a coordinator and of the shard at a comparison of their logs. Each forced
-// recovery that may lose commits of a group raises its MinTerm.
+// recovery that may lose commits of a group, or assumes a disk to be current, raises its MinTerm.
 type Check struct {
 	Coordinator                ident.GroupID
 	CoordinatorTerm, ShardTerm uint64

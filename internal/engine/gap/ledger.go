@@ -44,6 +44,14 @@ func (l *Ledger) ListIntents() []Intent { return slices.Clip(l.intents) }
 // GetCheck returns the last comparison with coordinator, or the zero Check.
 func (l *Ledger) GetCheck(coordinator ident.GroupID) Check { return l.checks[coordinator] }
 
+// GetLastShardTerm returns the highest Check.ShardTerm. The gaps of the shard's own plans up to it precede that check.
+func (l *Ledger) GetLastShardTerm() (term uint64) {
+	for _, check := range l.checks {
+		term = max(term, check.ShardTerm)
+	}
+	return term
+}
+
 func listByCoordinator[T any](elements map[ident.GroupID]T) (sorted []T) {
 	for _, coordinator := range slices.Sorted(maps.Keys(elements)) {
 		sorted = append(sorted, elements[coordinator])

@@ -48,6 +48,13 @@ func (t *Tracker) SummarizeLog(group ident.GroupID) LogSummary {
 	}
 }
 
+// HasVerifiedLog reports that the replica of a hosted group has had all entries of a serving leader since its start.
+func (t *Tracker) HasVerifiedLog(group ident.GroupID) bool {
+	g := t.findGuard(group)
+	g.advanceContinuity()
+	return g.continuity.isEstablished
+}
+
 // ListAllEvidence returns what the node knows of the progress of each group, in the order of the topology.
 func (t *Tracker) ListAllEvidence() (evidence [][]Evidence) {
 	t.collectUnappliedMarks()

@@ -15,13 +15,22 @@ import (
 // generations. Until then the shard inquires, and aborts no prepared transaction of that coordinator, so that the
 // intents that remain at the end are exactly those whose commits may be lost.
 type gapCheck struct {
-	// received is the timestamp up to which the shard had begun to install commits before the check.
-	received clock.Timestamp
-	// copied is above every commit that the copy of a split had given the shard before the check, or 0. The coordinator
-	// has sent those commits only to the split's source, which may have lost them too.
-	copied clock.Timestamp
-	// lostCommitsFrom is the start of a gap with gap.LostCommits, or clock.Never.
-	lostCommitsFrom clock.Timestamp
+	// closed and received are the timestamps up to which the shard had installed, and had begun to install, commits
+	// before the check.
+	closed, received clock.Timestamp
+	// from is the start of the coordinator's gap, or clock.Never without one.
+	from clock.Timestamp
+	// hasCopy reports that a split had given the shard records before the check.
+	hasCopy bool
+}
+
+// GetSettled returns a timestamp up to which the applied entries have every commit or its complete intent: a vote
+// precedes its commit's timestamp, and so precedes the entry that closes a later one.
+func (s *Replica) GetSettled() (settled clock.Timestamp) {
+	for _, closed := range s.closed {
+		settled = max(settled, closed)
+	}
+	return settled
 }
 
 // beginGapChecks follows each change of the topology, whose descriptors show the recoveries.
@@ -52,7 +61,7 @@ func (l *Leader) detectLostSplit() {
 	}
 	for _, group := range l.env.Topology.Groups {
 		if group.Role == topology.RoleCoordinator && l.getDescriptor().MinTerm != 0 {
-			l.getOrigin(group.ID).logGap(gap.LostRecords, 0, l.env.Clock.GetNow())
+			l.getOrigin(group.ID).logOpenGap(gap.LostRecords, 0)
 		}
 	}
 	putRecordWrite(l.batcher.BeginRecords(), protocol.OwnershipKey, protocol.EncodeOwnership(ownership.Ownership))
@@ -66,39 +75,59 @@ func (o *coordinatorState) isShardLossUnchecked() bool {
 	return o.leader.getDescriptor().MinTerm > o.lastCheck.ShardTerm
 }
 
+// beginGapCheck logs the gaps that the plans have recorded for the shard and for the coordinator.
 func (o *coordinatorState) beginGapCheck() {
 	if o.check != nil {
 		return
 	}
-	replica := o.leader.replica
-	o.check = &gapCheck{received: max(o.closed, replica.received[o.coordinator]), lostCommitsFrom: clock.Never}
-	if split := &replica.splitLog; split.received.Target != 0 {
-		o.check.copied = split.cutAt
-	}
+	l := o.leader
+	replica, planned := l.replica, l.env.PlannedLosses
+	o.check = &gapCheck{closed: o.closed, received: o.getReceived(), from: clock.Never, hasCopy: replica.splitLog.received.Target != 0}
 	// An earlier leader may have logged the gap, and not finished the check.
-	if logged := replica.gaps.GetGap(o.coordinator); logged.Causes&gap.LostCommits != 0 {
-		o.check.lostCommitsFrom = logged.From
+	if logged := replica.gaps.GetGap(o.coordinator); logged.Causes != 0 {
+		o.check.from = logged.From
+	}
+	own := planned[replica.group].FillUnknown(l.getDescriptor().MinTerm, len(l.env.Topology.Groups))
+	if causes, from := own.FindGap(replica.gaps.GetLastShardTerm(), replica.group); causes != 0 {
+		o.logOpenGap(causes, from)
+	}
+	if causes, from := planned[o.coordinator].FindGap(o.lastCheck.CoordinatorTerm, replica.group); causes != 0 {
+		o.logOpenGap(gap.AcceptedLoss, from)
 	}
 }
 
-// detectGaps precedes every other effect of message, so that no prefix of the log has one without the gap.
+func (o *coordinatorState) getReceived() clock.Timestamp {
+	return max(o.closed, o.leader.replica.received[o.coordinator])
+}
+
+// detectGaps adds the losses that message proves. It precedes every other effect of message, so that no prefix of the
+// log has one without the gap.
 func (o *coordinatorState) detectGaps(message *protocol.Outcomes) {
-	if message.Acked > o.closed || protocol.GetLastLossTerm(message.Losses) > o.lastCheck.CoordinatorTerm {
+	lossTerm := protocol.GetLastLossTerm(message.Losses)
+	if message.Acked > o.closed || lossTerm > o.lastCheck.CoordinatorTerm {
 		o.beginGapCheck()
 	}
 	if o.check == nil {
 		return
 	}
-	if from, to := o.findLostDecisions(message.Losses), max(o.check.received, o.check.copied); to > from {
-		o.logGap(gap.LostDecisions, from, to)
+	from := o.findLostDecisions(message.Losses)
+	if from != clock.Never && !o.leader.env.PlannedLosses[o.coordinator].IsComplete(lossTerm) && o.hasEarlierData(message.Term) {
+		o.logOpenGap(gap.AcceptedLoss, from)
+	}
+	if o.check.received > from {
+		o.logGap(gap.LostDecisions, from, o.check.received)
 	}
 	if message.Acked > o.closed {
-		o.check.lostCommitsFrom = min(o.check.lostCommitsFrom, o.closed)
 		o.logGap(gap.LostCommits, o.closed, message.Acked)
 	}
 	if o.isShardLossUnchecked() {
-		o.detectShardLoss(message)
+		o.detectLostIntents(message.Commits)
 	}
+}
+
+// hasEarlierData serves a node without the plan, which cannot tell otherwise whether the shard is older than a loss.
+func (o *coordinatorState) hasEarlierData(term uint32) bool {
+	return o.check.received > 0 || o.check.hasCopy || len(o.listUndecided(term)) > 0 || term == 0
 }
 
 // findLostDecisions returns the timestamp above which the unchecked losses may have decisions, or clock.Never.
@@ -112,22 +141,15 @@ func (o *coordinatorState) findLostDecisions(losses []protocol.Loss) clock.Times
 	return from
 }
 
-// detectShardLoss reports each commit of an earlier generation that the shard's log had not received. An intent does
-// not exempt it, because a later call of its transaction may have been lost.
-func (o *coordinatorState) detectShardLoss(message *protocol.Outcomes) {
-	l, lastInstalled := o.leader, o.check.received
-	if l.env.Topology.GetGroup(l.replica.group).Source != 0 && l.getOwnership().Epoch > 0 {
-		// The copy of a split has commits that the coordinator never sent to the target.
-		lastInstalled = l.env.Clock.GetNow()
-	}
-	if l.getDescriptor().MayLackOldData() && lastInstalled > 0 {
-		o.logGap(gap.LostRecords, 0, lastInstalled)
-	}
+// detectLostIntents reports each new commit for which the shard has no prepared transaction.
+func (o *coordinatorState) detectLostIntents(commits []protocol.Commit) {
 	from, to := clock.Never, clock.Timestamp(0)
-	for _, commit := range message.Commits {
-		// A recovery ends the term of every coordinator.
-		isOfCurrentGeneration := message.IsFromLeader && commit.Term == message.Term
-		if commit.Timestamp > o.check.received && !isOfCurrentGeneration {
+	for index := range commits {
+		commit := &commits[index]
+		if commit.Timestamp <= o.getReceived() {
+			continue
+		}
+		if t := o.leader.findTransaction(o.getCommitID(commit)); t == nil || !t.IsPrepared() {
 			from, to = min(from, commit.Timestamp-1), max(to, commit.Timestamp)
 		}
 	}
@@ -141,35 +163,50 @@ func (o *coordinatorState) finishGapCheck(message *protocol.Outcomes) {
 	if o.check == nil || !message.IsFromLeader || message.Term == 0 {
 		return
 	}
-	lossTerm := protocol.GetLastLossTerm(message.Losses)
-	from := min(o.findLostDecisions(message.Losses), o.check.lostCommitsFrom)
-	if from != clock.Never {
-		o.logAbortedIntents(from, message.Term)
-	}
-	if o.check.lostCommitsFrom != clock.Never {
-		// The next leader would otherwise find the same gap.
+	if o.check.from != clock.Never {
+		// The clock has merged the coordinator's, and so is above the commits that the coordinator has kept.
+		o.logOpenGap(0, o.check.from)
+		o.logAbortedIntents(message.Term)
+		// The next leader would otherwise be below the acknowledgement again.
 		o.logClosed()
 	}
 	o.check = nil
-	o.lastCheck = gap.Check{Coordinator: o.coordinator, CoordinatorTerm: lossTerm, ShardTerm: o.leader.getDescriptor().MinTerm}
+	o.lastCheck = gap.Check{Coordinator: o.coordinator, CoordinatorTerm: protocol.GetLastLossTerm(message.Losses),
+		ShardTerm: o.leader.getDescriptor().MinTerm}
 	gap.PutCheck(o.leader.beginGapRecord(recordGapCheck), o.lastCheck)
 }
 
-// logAbortedIntents adds the prepared transactions below term to the gap. Each may have committed above from.
-func (o *coordinatorState) logAbortedIntents(from clock.Timestamp, term uint32) {
-	aborted := slices.DeleteFunc(slices.Collect(o.iterateTransactions()), func(t *transaction) bool {
+// listUndecided returns the prepared transactions below term that have no commit.
+func (o *coordinatorState) listUndecided(term uint32) []*transaction {
+	return slices.DeleteFunc(slices.Collect(o.iterateTransactions()), func(t *transaction) bool {
 		return t.ID.Term >= term || !t.IsPrepared() || t.isCommitting
 	})
+}
+
+// logAbortedIntents adds the undecided transactions below term to the gap.
+func (o *coordinatorState) logAbortedIntents(term uint32) {
+	aborted, from := o.listUndecided(term), o.check.from
 	if len(aborted) == 0 {
 		return
 	}
-	// The clock has merged the coordinator's, and so is above the commits of the nodes that remain.
-	o.logGap(gap.AbortedIntents, from, o.leader.env.Clock.GetNow())
+	if o.isShardLossUnchecked() {
+		// The shard may have lost any commit that it had not installed.
+		from = min(from, o.check.closed)
+	}
+	o.logOpenGap(gap.AbortedIntents, from)
 	for _, t := range aborted {
 		protocol.PutTransactionID(o.leader.beginGapRecord(recordGapIntent), t.ID)
 	}
 }
 
-func (o *coordinatorState) logGap(cause gap.Causes, from, to clock.Timestamp) {
-	gap.PutGap(o.leader.beginGapRecord(recordGap), gap.Gap{Coordinator: o.coordinator, From: from, To: to, Causes: cause})
+// logOpenGap logs a gap that ends at the present.
+func (o *coordinatorState) logOpenGap(causes gap.Causes, from clock.Timestamp) {
+	o.logGap(causes, from, max(from, o.leader.env.Clock.GetNow()))
+}
+
+func (o *coordinatorState) logGap(causes gap.Causes, from, to clock.Timestamp) {
+	if o.check != nil {
+		o.check.from = min(o.check.from, from)
+	}
+	gap.PutGap(o.leader.beginGapRecord(recordGap), gap.Gap{Coordinator: o.coordinator, From: from, To: to, Causes: causes})
 }

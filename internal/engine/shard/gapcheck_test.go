@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -16,10 +15,17 @@ import (
 // recoveredTerm is the MinTerm of a group after a forced recovery.
 const recoveredTerm = 1025
 
-// recoverGroup starts a new term of the shard, after a forced recovery that may have lost commits of group.
-func (r *testReplica) recoverGroup(group ident.GroupID, minLog topology.LogPosition) {
-	descriptor := &r.node.Topology.GetGroup(group).Descriptor
-	descriptor.MinTerm, descriptor.MinLog = recoveredTerm, minLog
+// recoverGroup starts a new term of the shard, after a plan that records causes for group. Without causes the plan has
+// assumed a disk to be current.
+func (r *testReplica) recoverGroup(group ident.GroupID, causes gap.Causes) {
+	loss := gap.PlannedLoss{MinTerm: recoveredTerm, Causes: causes, GroupCount: len(r.node.Topology.Groups)}
+	r.node.PlannedLosses = map[ident.GroupID]gap.PlannedLosses{group: {loss}}
+	r.recoverWithoutPlan(group)
+}
+
+// recoverWithoutPlan is recoverGroup on a node that has joined after the plan.
+func (r *testReplica) recoverWithoutPlan(group ident.GroupID) {
+	r.node.Topology.GetGroup(group).Descriptor.MinTerm = recoveredTerm
 	r.restartFromCheckpoint()
 	for _, o := range r.leader.originList {
 		if o.coordinator != testID.Coordinator {
@@ -84,7 +90,7 @@ func TestPartlyInstalledCommitLiesInGap(t *testing.T) {
 	if f.closed[testID.Coordinator] >= f.commit.Timestamp {
 		t.Fatal("setup: the commit is completely installed")
 	}
-	f.recoverGroup(testID.Coordinator, topology.LogPosition{Index: 1})
+	f.recoverGroup(testID.Coordinator, 0)
 	f.sendRecoveredOutcomes(newLossOutcomes(protocol.Loss{MinTerm: recoveredTerm, From: before}))
 	f.requireGap(gap.LostDecisions|gap.AbortedIntents, f.commit.Timestamp)
 }
@@ -111,17 +117,43 @@ func TestCommitInEarlierEntryLiesInGap(t *testing.T) {
 // The shard was unreachable between two recoveries of the coordinator, and only the first has lost the commit.
 func TestEarlierOfTwoLossesIsReported(t *testing.T) {
 	r, timestamp := commitWrite(t)
-	r.recoverGroup(testID.Coordinator, topology.LogPosition{Index: 1})
-	r.sendRecoveredOutcomes(newLossOutcomes(protocol.Loss{MinTerm: recoveredTerm, From: timestamp - 1},
-		protocol.Loss{MinTerm: 2 * recoveredTerm, From: timestamp + 1}))
+	r.recoverGroup(testID.Coordinator, 0)
+	r.sendRecoveredOutcomes(newLossOutcomes(protocol.Loss{MinTerm: recoveredTerm - 1, From: timestamp - 1},
+		protocol.Loss{MinTerm: recoveredTerm, From: timestamp + 1}))
 	r.requireGap(gap.LostDecisions, timestamp)
 }
 
 func TestDamagedCheckpointMakesGapOfAllCommits(t *testing.T) {
 	r, _ := commitWrite(t)
-	r.recoverGroup(r.group, topology.LogPosition{})
+	r.recoverGroup(r.group, gap.LostRecords)
 	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true})
-	r.requireGap(gap.LostRecords, 1)
+	r.requireLostRecords(1)
+}
+
+// The leader's node has joined after the plan. It must report the loss once, and not again for a later coordinator.
+func TestLeaderWithoutPlanOmitsGap(t *testing.T) {
+	r, timestamp := commitWrite(t)
+	r.recoverWithoutPlan(r.group)
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true})
+	if g := r.gaps.GetGap(testID.Coordinator); !g.Contains(testID.Coordinator, timestamp) {
+		t.Fatalf("the gap is %+v, expected one around %d", g, timestamp)
+	}
+	r.DiscardGaps()
+	r.commitProposals()
+	r.gaps.SetCheck(gap.Check{Coordinator: testID.Coordinator})
+	r.restartFromCheckpoint()
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true})
+	if gaps := r.gaps.ListGaps(); len(gaps) > 0 {
+		t.Fatalf("the gaps are %+v after their discard", gaps)
+	}
+}
+
+func TestAssumedDiskLacksIntent(t *testing.T) {
+	r, _ := commitWrite(t)
+	r.recoverGroup(r.group, 0)
+	commit := protocol.Commit{Term: 1, Sequence: testID.Sequence + 1, Timestamp: r.node.Clock.Tick()}
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true, Commits: []protocol.Commit{commit}})
+	r.requireGap(gap.LostIntents, commit.Timestamp)
 }
 
 // A follower's message and a partial one both omit the commit, which follows. Neither aborts the intent, and no discard
@@ -132,7 +164,7 @@ func TestOnlyCompleteMessageOfLeaderEndsCheck(t *testing.T) {
 	r.prepareWrite()
 	r.commitProposals()
 	timestamp := r.node.Clock.Tick()
-	r.recoverGroup(r.group, topology.LogPosition{Index: 1})
+	r.recoverGroup(r.group, 0)
 	r.node.AdvanceClock(time.Minute)
 	r.leader.findTransaction(testID).HandleTimer()
 	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, Acked: timestamp})
@@ -156,11 +188,16 @@ func TestAcknowledgementRevealsUnknownLoss(t *testing.T) {
 	r.requireGap(gap.LostCommits, timestamp+1)
 }
 
-func TestCommitOfRecoveredGenerationMakesNoGap(t *testing.T) {
-	r, _ := commitWrite(t)
-	r.recoverGroup(r.group, topology.LogPosition{Index: 1})
-	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true,
-		Commits: []protocol.Commit{{Term: 2, Sequence: 1, Timestamp: r.node.Clock.Tick()}}})
+// The coordinator repeats a commit that the shard has installed during the check.
+func TestRepeatedCommitMakesNoGap(t *testing.T) {
+	r := newTestReplica(t, nil)
+	r.BecomeLeader(1)
+	r.prepareWrite()
+	r.commitProposals()
+	commits := []protocol.Commit{{Term: testID.Term, Sequence: testID.Sequence, Timestamp: r.node.Clock.Tick()}}
+	r.recoverGroup(r.group, 0)
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, Commits: commits})
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true, Commits: commits})
 	if report, _ := r.GetGapReport(); !report.IsComplete || len(report.Gaps) > 0 {
 		t.Fatalf("the report is %+v, expected a complete one without gaps", report)
 	}
@@ -168,7 +205,7 @@ func TestCommitOfRecoveredGenerationMakesNoGap(t *testing.T) {
 
 func TestIdleShardInquiresAfterLoss(t *testing.T) {
 	r, _ := commitWrite(t)
-	r.recoverGroup(testID.Coordinator, topology.LogPosition{Index: 1})
+	r.recoverGroup(testID.Coordinator, 0)
 	r.node.TakeLoopback()
 	r.node.AdvanceClock(inquiryInterval)
 	r.commitProposals()

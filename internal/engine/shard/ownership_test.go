@@ -279,7 +279,7 @@ func (r *testReplica) requireLostRecords(timestamp clock.Timestamp) {
 
 func TestTargetLosesCopyWithoutGap(t *testing.T) {
 	r, beforeSplit := newPublishedTarget(t)
-	r.recoverGroup(r.group, topology.LogPosition{Term: 1, Index: 1})
+	r.recoverGroup(r.group, 0)
 	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 1, IsFromLeader: true})
 	r.requireLostRecords(beforeSplit)
 }
@@ -291,7 +291,7 @@ func TestDamagedTargetOmitsCopyFromGap(t *testing.T) {
 	if report, _ := r.GetGapReport(); len(report.Gaps) > 0 {
 		t.Errorf("a target whose cluster has started with empty disks reports the gaps %+v", report.Gaps)
 	}
-	r.recoverGroup(r.group, topology.LogPosition{})
+	r.recoverGroup(r.group, gap.LostRecords)
 	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 1, IsFromLeader: true})
 	r.requireLostRecords(beforeSplit)
 }
@@ -311,16 +311,16 @@ func TestCopyKeepsLostDecisionWithoutGap(t *testing.T) {
 	r := newSplitReplica(t, testTarget)
 	lastKept := r.node.Clock.Tick()
 	committedAt := r.deliverCopy()
-	r.recoverGroup(testID.Coordinator, topology.LogPosition{Index: 1})
+	r.recoverWithoutPlan(testID.Coordinator)
 	r.sendRecoveredOutcomes(newLossOutcomes(protocol.Loss{MinTerm: recoveredTerm, From: lastKept}))
-	r.requireGap(gap.LostDecisions, committedAt)
+	r.requireGap(gap.AcceptedLoss, committedAt)
 }
 
 // The first comparison of a new target finds every past loss, perhaps only after a short copy.
 func TestSplitAfterRecoveryReportsNoGap(t *testing.T) {
 	r := newSplitReplica(t, testTarget)
 	lastKept := r.node.Clock.Tick()
-	r.recoverGroup(testID.Coordinator, topology.LogPosition{Index: 1})
+	r.recoverWithoutPlan(testID.Coordinator)
 	r.node.AdvanceClock(time.Minute) // The lease of the first leader ends.
 	r.stepSplit()
 	r.deliverCopy()
