@@ -188,6 +188,11 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Errors that a retry would cure were called final](bug-109-curable-errors-called-final.md)
 - [One old disk from just after `recover` served alone](bug-11-old-sole-voter.md)
 - [An equal repeat got `idempotency_key_reused`](bug-110-quoted-zero-in-key-digest.md)
+- [`recover --apply` revived a replaced decision, and repeated transaction IDs](bug-111-recovery-revives-replaced-entries.md)
+- [`recover --apply` lost commits if two voters failed during a move](bug-112-recovery-during-promotion.md)
+- [`recover --apply` gave up evidence without a word, and completed a plan that lost commits](bug-113-apply-hides-assumptions.md)
+- [Partial transactions lay in no gap](bug-114-partial-transactions-outside-gaps.md)
+- [Damage to a node's descriptors applied an old plan again](bug-115-old-plan-removes-replica.md)
 - [An export lacked commits, and `discard` deleted their only copy](bug-116-incomplete-export.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)

@@ -8,11 +8,13 @@
 They were one of the three voters that had committed everything up to the promotion.
 
 **Fix.** A plan loses nothing only if a majority of each descriptor remains intact. A change moves one node, so such a majority meets every quorum of the previous descriptor too.
-Exactly half suffices only if a remaining log has the descriptor's entry, or the last plan has set it.
+One voter suffices only if the group has had the same two since the last plan.
 
-**Options.** Always requiring a majority would make every failure of a recovered group's second voter a loss. Keeping each descriptor's predecessor or log position would change the
-stored format, for the same result in all but one case.
+**Options.** Always requiring a majority would make every failure of a recovered group's second voter a loss. Keeping each descriptor's predecessor would change the stored format.
 
-**Cost.** That case: half of the voters are lost, and the descriptor's entry has left the logs. The plan then needs `--accept-loss` although it loses nothing.
+**Wrong guess.** The first fix let half of the voters suffice if a remaining log has the descriptor's entry. The model in test/model/plan_test.go refuted that in seven steps:
+a new leader that has the entry, and does not know of its commit, commits with a quorum of the old voters.
 
-**Tests.** `TestPromotionHidesLostQuorum` in test/hazards, and two rows of `TestPlanReportsLoss`. The script passed once before the fix, so it depends on timing.
+**Cost.** If exactly half of four voters are lost, the plan needs `--accept-loss` although it may lose nothing.
+
+**Tests.** `TestPromotionHidesLostQuorum` in test/hazards, `TestPlanTrustsPlannedPair`, and `TestPlanKeepsOrReportsEveryCommit`. The script passed once before the fix, so it depends on timing.

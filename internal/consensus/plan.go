@@ -88,10 +88,10 @@ func (g *group) isDetachedFromGroup() bool {
 	return g.directoryEntry.IsDetached() || g.salvageTicket != 0
 }
 
-// ListLoggedDescriptors returns the descriptors in the log of a hosted group.
+// ListLoggedDescriptors returns the descriptors in the log of a hosted group that are not known to be committed.
 func (h *Host) ListLoggedDescriptors(id ident.GroupID) (descriptors []topology.Descriptor) {
 	g := h.groupsByID[id]
-	for index := g.log.Base.Index + 1; index <= g.log.GetLastIndex(); index++ {
+	for index := max(g.scannedIndex, g.log.Base.Index) + 1; index <= g.log.GetLastIndex(); index++ {
 		if data := g.log.GetEntry(index).Data; isDescriptorEntry(data) {
 			descriptors = append(descriptors, topology.GetDescriptor(&wire.Reader{Data: data[1:]}))
 		}

@@ -145,18 +145,24 @@ func (v *groupView) hasUnknownQuorum(d topology.Descriptor) bool {
 	return !v.hasQuorum(d, func(r locatedReplica) bool { return !r.MayLackEntries })
 }
 
-// hasQuorum reports that the matching voters of d took part in each of its commits, and in each earlier one. Half of the
-// voters prove only the former: a node adopts a descriptor without the entries before it, which other quorums have committed.
+// hasQuorum reports that the matching voters meet every quorum of d and of its predecessor, which differs in one voter.
+// Half of the voters do not: a node adopts d without the entries before it, and a new leader may not know of its commit.
 func (v *groupView) hasQuorum(d topology.Descriptor, matches func(locatedReplica) bool) bool {
-	isSameVersion := func(other topology.Descriptor) bool { return other.GetVersion() == d.GetVersion() }
-	voterCount, hasEarlierEntries := 0, v.previous.ID != 0 && isSameVersion(v.previous.Descriptor)
+	voterCount := 0
 	for _, r := range v.replicas {
 		if d.HasVoter(r.node) && matches(r) {
 			voterCount++
 		}
-		hasEarlierEntries = hasEarlierEntries || slices.ContainsFunc(r.LoggedDescriptors, isSameVersion)
 	}
-	return 2*voterCount > len(d.Voters) || 2*voterCount == len(d.Voters) && hasEarlierEntries
+	return 2*voterCount > len(d.Voters) || voterCount > 0 && v.isPlannedPair(d)
+}
+
+// isPlannedPair reports that the group has had only the two voters of d since its last plan, so each has every commit.
+func (v *groupView) isPlannedPair(d topology.Descriptor) bool {
+	// To replace a voter, a group adds a learner, promotes it, and removes the voter.
+	const replacementEpochCount = 3
+	planned := v.previous.Descriptor
+	return len(planned.Voters) == 2 && len(d.Voters) == 2 && d.Epoch-planned.Epoch < replacementEpochCount
 }
 
 func (v *groupView) hasLostMember(d topology.Descriptor) bool {

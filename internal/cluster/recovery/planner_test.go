@@ -184,14 +184,9 @@ func TestPlanReportsLoss(t *testing.T) {
 			groupState{lost: nodeList{1, 4}, replicas: replicaMap{2: newReplica(2, 5, withLoggedVoters(1, 2, 4)), 3: current}},
 			groupOutcome{voters: nodeList{2, 3}, kept: nodeList{2, 3}, mayLose: true},
 		},
-		"half of the voters, without the descriptor's entry": {
+		"half of the voters": {
 			groupState{lost: nodeList{1, 2}, replicas: replicaMap{3: current, 5: current}, descriptor: newDescriptor(1, nodeList{1, 2, 3, 5}, nil)},
 			groupOutcome{voters: nodeList{3, 5}, kept: nodeList{3, 5}, mayLose: true},
-		},
-		"half of the voters, with the descriptor's entry": {
-			groupState{lost: nodeList{1, 2}, replicas: replicaMap{3: newReplica(2, 5, withLoggedVoters(1, 2, 3, 5)), 5: current},
-				descriptor: newDescriptor(1, nodeList{1, 2, 3, 5}, nil)},
-			groupOutcome{voters: nodeList{3, 5}, kept: nodeList{3, 5}},
 		},
 		"evidence of later entries": {
 			groupState{replicas: replicaMap{1: current, 2: current, 3: current}, evidence: newMark(2, 6)},
@@ -369,6 +364,24 @@ func TestPlanInheritsEarlierGroups(t *testing.T) {
 		previous = computeTestPlan(t, reports, Request{Lost: state.lost})
 		if planned := previous.GetNodeGroups(2)[1]; len(previous.Groups) > 0 || !reflect.DeepEqual(planned.Descriptor, state.descriptor) {
 			t.Fatalf("the plan is %+v, expected one that only inherits the descriptor %+v", previous, state.descriptor)
+		}
+	}
+}
+
+// The second voter of a plan is lost, after the given number of further descriptors.
+func TestPlanTrustsPlannedPair(t *testing.T) {
+	state := newHealthyState()
+	state.lost = nodeList{1}
+	previous := state.computePlan(t)
+	for epochCount, mayLose := range []bool{false, false, false, true} {
+		state.lost, state.descriptor = nodeList{1, 3}, previous.Groups[0].Descriptor
+		state.descriptor.Epoch += uint64(epochCount)
+		reports := state.buildReports()
+		for index := range reports {
+			reports[index].State.Generation, reports[index].State.Plan = previous.Generation, previous.encodeJSON()
+		}
+		if plan := computeTestPlan(t, reports, Request{Lost: state.lost}); plan.MayLoseCommits() != mayLose {
+			t.Errorf("after %d descriptors the plan is %+v, expected MayLoseCommits=%t", epochCount, plan.Groups, mayLose)
 		}
 	}
 }

@@ -77,7 +77,7 @@ type Replica struct {
 	Last       topology.LogPosition
 	// Settled is the commit timestamp up to which the entries that are known to be committed describe every commit.
 	Settled clock.Timestamp `json:",omitzero"`
-	// LoggedDescriptors are in the log.
+	// LoggedDescriptors are in the log, and may have been committed.
 	LoggedDescriptors []topology.Descriptor `json:",omitempty"`
 	lossdetection.LogSummary
 	// MayLackEntries reports a replica that is blank or has a damaged log, and so may lack entries that it acknowledged.
