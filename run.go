@@ -2,7 +2,7 @@ package fencetx
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"math"
 	"strings"
@@ -109,8 +109,8 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 		}
 		request.IsRepeatable = settings.isRepeatable(retries.failureCount + 1)
 		if settings.needsAttemptOrder() && request.Attempt.UnknownCount == 0 {
-			// Until an attempt may have committed, a new ID avoids an unavailable shard. Read never fails.
-			_, _ = rand.Read(request.Attempt.RunID[:])
+			// Until an attempt may have committed, a new ID avoids an unavailable shard.
+			request.Attempt.RunID = drawRunID(nodeapi.GetRetryClock(ctx))
 		}
 		response := c.dispatcher.Dispatch(ctx, request)
 		hasTimestamp := response.Err == nil || response.Outcome == protocol.OutcomeRecorded
@@ -144,6 +144,13 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 			return nil, err
 		}
 	}
+}
+
+// drawRunID returns 126 random bits from retryClock, so that a simulation replays exactly.
+func drawRunID(retryClock nodeapi.RetryClock) (runID [16]byte) {
+	binary.LittleEndian.PutUint64(runID[:], uint64(retryClock.DrawJitter(math.MaxInt64)))
+	binary.LittleEndian.PutUint64(runID[8:], uint64(retryClock.DrawJitter(math.MaxInt64)))
+	return runID
 }
 
 // RunTransaction runs body in an interactive transaction and commits it if body returns nil. It

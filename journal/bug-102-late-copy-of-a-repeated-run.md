@@ -25,6 +25,8 @@ None of the rejected options was built; the table is by argument.
 A final answer from `RecordError` cancels the root's children, including that read, so the read is then repeated. The read does not count towards the limit on unfinished children.
 `RunTransaction` and `runTransaction` need no counter: after a commit with an unknown outcome, they ask the coordinator until that attempt is decided.
 
+The first version drew the run ID from `crypto/rand`. The simulated benchmark loads its inventory with such runs, so two of its runs with one seed differed. The ID now comes from the retry clock, which a simulation replaces.
+
 **Cost.** One more shard in each idempotent run without a key. It is placed by hash, so a run within one site now takes up to one wide-area round trip; a run across sites hides it.
 Until an attempt has had an unknown outcome, each one draws a new ID, so an unavailable shard costs a retry and not the run. Each repeated run leaves a counter of about 60 bytes that nothing frees.
 Freight does not pay: its request IDs make a late copy harmless, and `GetBooking` now repeats by freight's own loop.
