@@ -5,10 +5,29 @@ import { Http2SessionManager } from "@connectrpc/connect-node";
 /** The streams of a session report its error to their requests. */
 function ignoreError(): void {}
 
+/**
+ * deferReset makes Connect's reset of stream act in a later task. Node.js runs continuations inside the callback in which nghttp2
+ * closes another stream. A reset from there can enter a native loop that never ends, and allocates without a bound.
+ */
+function deferReset(stream: ClientHttp2Stream): void {
+  const closeStream = stream.close.bind(stream);
+  stream.close = (code, callback) => {
+    if (callback === undefined) {
+      // Only Connect passes a callback. Node.js calls close after the loss of the socket, and the request fails only if code is set at once.
+      return closeStream(code);
+    }
+    setImmediate(() => {
+      closeStream(code, callback);
+      // A closed stream otherwise keeps its unsent body for ever, if the node has answered without reading that.
+      stream.destroy();
+    });
+  };
+}
+
 /** A node's client port advertises these HTTP/2 settings, in every release. A proxy advertises its own. */
 const nodeSettings = { maxConcurrentStreams: 4096, maxHeaderListSize: 65_856 };
 
-/** SessionManager corrects three faults of its base class, and knows its peer and the streams that a GOAWAY has refused. */
+/** SessionManager corrects faults of its base class and of Node.js, and knows its peer and the streams that a GOAWAY has refused. */
 export class SessionManager extends Http2SessionManager {
   /** The latest session's peer is an HTTP proxy, and not a node. It is valid once identifyPeer has succeeded. */
   isProxied = true;
@@ -65,6 +84,7 @@ export class SessionManager extends Http2SessionManager {
 
   override async request(...parameters: Parameters<Http2SessionManager["request"]>): Promise<ClientHttp2Stream> {
     const stream = await super.request(...parameters);
+    deferReset(stream);
     this.#sessions.set(stream, stream.session!);
     this.#trackSession(stream.session!);
     // On a slow link, a ping queues behind a large request. The node's window updates meanwhile show that it works.
@@ -77,6 +97,11 @@ export class SessionManager extends Http2SessionManager {
       }
     }, this.#progressIntervalMs).unref();
     return stream.once("close", () => clearInterval(timer));
+  }
+
+  /** abort acts in a later task, because it resets the streams, like the function deferReset. */
+  override abort(reason?: Error): void {
+    setImmediate(() => super.abort(reason));
   }
 
   /** isBeyondGoaway reports whether the server has promised not to process stream (RFC 9113, 6.8). */
