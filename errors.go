@@ -81,7 +81,7 @@ var (
 	// It says nothing about the counter's value. A Client does not retry it.
 	ErrOversubscribed error = &Error{Code: CodeConflict, Reason: protocol.ReasonOversubscribed, Message: "counter is oversubscribed"}
 	// ErrAlreadyCommitted reports an Abort, or another operation, on a Session that has committed.
-	ErrAlreadyCommitted error = &Error{Code: CodeInvalidArgument, Reason: "already_committed", Message: "transaction has already committed"}
+	ErrAlreadyCommitted error = &Error{Code: CodeInvalidArgument, Reason: protocol.ReasonAlreadyCommitted, Message: "transaction has already committed"}
 )
 
 // NewError returns an error with CodeApplication. errors.Is matches two such errors that have the

@@ -210,10 +210,10 @@ func (s *Session) waitForDecision(ctx context.Context) error {
 
 // runBody runs body in s, then commits or aborts s.
 func (s *Session) runBody(ctx context.Context, body func(context.Context, *Tx) error) (Timestamp, error) {
-	// An abort that fails has stopped the renewal, or has prevented the parent's commit.
-	defer func() { _ = s.Abort(ctx) }()
 	bodyContext, cancel := nodeapi.MergeContexts(markInsideTransaction(ctx), s.ctx)
 	defer cancel()
+	// An abort that fails has stopped the renewal, or has prevented the parent's commit.
+	defer func() { _ = s.Abort(ctx) }()
 	err := txerror.ReplaceNilPointer(body(bodyContext, s.Tx))
 	if err == nil {
 		return s.Commit(ctx)

@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,8 +51,10 @@ type Session struct {
 	parent *Session
 	// failsParent marks a subtransaction whose failure is also that of parent.
 	failsParent bool
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
+	// future is nil unless s runs the body of StartChild.
+	future *sessionChild
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 	// bodyDeadline is that of the context of Client.RunTransaction.
 	bodyDeadline time.Time
 	// blockedCount counts the goroutines in an operation.
@@ -183,14 +186,24 @@ func (s *Session) beginChild(ctx context.Context, request protocol.Request) (*Se
 // Every child from BeginChild must have ended.
 //
 // After an error that matches ErrOutcomeUnknown, call Commit again or Client.GetOutcome. Any other
-// error means that this call did not commit s.
+// error means that this call did not commit s. It is ErrAlreadyCommitted if the handle has committed,
+// but s has failed or aborted, or has work that came too late.
 func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 	if err := s.checkPendingOperations(); err != nil {
 		return 0, err
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	s.awaitChildren(ctx)
+	hasUnknownOutcome := s.awaitChildren(ctx)
+	timestamp, err := s.commitHandle(ctx)
+	if err == nil && (hasUnknownOutcome || s.getState().isCommittedByOther) {
+		return 0, ErrAlreadyCommitted
+	}
+	return timestamp, err
+}
+
+// commitHandle returns nil if the handle of s has committed, now or earlier.
+func (s *Session) commitHandle(ctx context.Context) (Timestamp, error) {
 	if err := s.commitBarrier(ctx); err != nil {
 		return 0, err
 	}
@@ -208,16 +221,15 @@ func (s *Session) Commit(ctx context.Context) (Timestamp, error) {
 func (s *Session) sendCommit(ctx context.Context, unknownErr error) (Timestamp, error) {
 	request := protocol.Request{Kind: protocol.RequestCommit, ReceivedIDs: s.listCommitReceipts()}
 	response, err := s.sendUntilDecided(ctx, request, commitTimeout, unknownErr)
-	if response.Outcome != protocol.OutcomeOpen {
-		s.client.renewer.removeSession(s)
-	}
 	switch {
 	case err == nil:
 		s.recordCommit(Timestamp(response.Timestamp))
 		return Timestamp(response.Timestamp), nil
 	case response.Outcome == protocol.OutcomeAborted:
+		s.cancel(protocol.ConvertCommitFailure(response.Err))
 		s.recordAbort(err)
 	case GetRetryClass(err) == RetryAfterOutcomeQuery:
+		s.client.renewer.removeSession(s)
 		s.updateState(func(state *sessionState) { state.markUnknown(err) })
 		if s.parent != nil {
 			return 0, s.parent.failAfterLostResult(ctx, err)
@@ -249,9 +261,24 @@ func (s *Session) Abort(ctx context.Context) error {
 
 func (s *Session) sendAbort(ctx context.Context) error {
 	cause := &Error{Code: CodeAborted, Message: "Session.Abort was called"}
-	s.recordFailure(cause)
+	s.updateState(func(state *sessionState) {
+		// A required operation that a timeout interrupts counts as failed.
+		if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			state.markDiscarded()
+		}
+		state.markFailed(cause)
+	})
+	if s.parent == nil && s.principal != nil {
+		s.recordFailure(cause)
+	}
 	request := protocol.Request{Kind: protocol.RequestAbort}
 	response, err := s.sendUntilDecided(context.WithoutCancel(ctx), request, abortTimeout, nil)
+	// The context of a subtransaction ends only now. The cancellation of a required operation that overtook the abort
+	// would count as its failure.
+	s.recordFailure(cause)
+	if err != nil {
+		s.updateState(func(state *sessionState) { state.isDiscarded = false })
+	}
 	switch {
 	case err != nil && s.parent != nil:
 		return s.parent.failAfterLostResult(ctx, err)
@@ -308,7 +335,12 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 		}
 		switch class := response.Err.GetRetryClass(); {
 		case response.Outcome == protocol.OutcomeCommitted:
+			s.recordFailure(ErrAlreadyCommitted)
 			return response, ErrAlreadyCommitted
+		case response.Outcome == protocol.OutcomeChildAborted:
+			s.updateState((*sessionState).markDiscarded)
+			s.recordAbort(response.Err)
+			return response, response.Err
 		case response.Outcome == protocol.OutcomeAborted:
 			s.recordAbort(response.Err)
 			return response, response.Err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -25,6 +26,8 @@ type sessionChild struct {
 	// interrupt ends the context of the child's goroutine. hasBody reports that this runs user code.
 	interrupt context.CancelFunc
 	hasBody   bool
+	// isUndone reports that the coordinator has confirmed the child's cancellation.
+	isUndone atomic.Bool
 	// done is closed after result and runErr are set.
 	done   chan struct{}
 	result []byte
@@ -37,8 +40,8 @@ type sessionChild struct {
 	waiterCount int
 }
 
-// childRunner sends the requests of the child with the given ID.
-type childRunner func(ctx context.Context, id uint64) ([]byte, error)
+// childRunner sends the requests of c.
+type childRunner func(ctx context.Context, c *sessionChild) ([]byte, error)
 
 // addChild returns a child that the caller finishes.
 func (s *Session) addChild(interrupt context.CancelFunc) *sessionChild {
@@ -63,7 +66,7 @@ func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild
 	c := s.addChild(cancel)
 	c.caller = auth.GetCaller(ctx)
 	go runRecovering(func() (err error) {
-		c.result, err = run(ctx, c.id)
+		c.result, err = run(ctx, c)
 		return err
 	}, func(err error) {
 		c.runErr = err
@@ -232,6 +235,7 @@ func (c *sessionChild) undoChild(cause error, arguments string) {
 		c.outcome.MarkAccepted()
 		return
 	}
+	c.isUndone.Store(err == nil)
 	c.outcome.MarkFailed()
 	c.err = cause
 	if c.hasBody {
@@ -259,8 +263,8 @@ func (s *Session) listChildren() []*sessionChild {
 }
 
 // awaitChildren waits for the children whose outcome the caller's code does not know. One about which it is
-// mistaken prevents the commit.
-func (s *Session) awaitChildren(ctx context.Context) {
+// mistaken prevents the commit, and makes the result true.
+func (s *Session) awaitChildren(ctx context.Context) (hasUnknownOutcome bool) {
 	for _, c := range s.listChildren() {
 		c.waitUntilDone(ctx)
 		c.lockOutcome()
@@ -270,6 +274,8 @@ func (s *Session) awaitChildren(ctx context.Context) {
 			// A running child would take err, such as ErrNotFound, for the result of its own operation.
 			s.cancel(errSiblingFailed)
 			s.recordFailure(err)
+			hasUnknownOutcome = true
 		}
 	}
+	return hasUnknownOutcome
 }

@@ -60,17 +60,17 @@ func (e sessionExecutor) StartCall(ctx context.Context, call nodeapi.Call) nodea
 	if err := s.prepareOperation(ctx); err != nil {
 		return s.addFailedChild(err)
 	}
-	return s.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
+	return s.startChild(ctx, func(ctx context.Context, c *sessionChild) ([]byte, error) {
 		if call.IsOperation {
 			operation := protocol.GetOperation(&wire.Reader{Data: call.Arguments})
-			response, err := s.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: call.Shard, Operation: operation, ChildID: id})
+			response, err := s.sendCall(ctx, protocol.Request{Kind: protocol.RequestAccess, Shard: call.Shard, Operation: operation, ChildID: c.id})
 			return protocol.AppendOperationResult(nil, response.Value), err
 		}
 		kind := protocol.RequestCall
 		if call.HasAlternatives {
 			kind = protocol.RequestCallFirst
 		}
-		response, err := s.sendCall(ctx, protocol.Request{Kind: kind, Shard: call.Shard, ChildID: id,
+		response, err := s.sendCall(ctx, protocol.Request{Kind: kind, Shard: call.Shard, ChildID: c.id,
 			Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
 		return response.Result, err
 	})
@@ -94,12 +94,18 @@ func (e sessionExecutor) RunCalls(ctx context.Context, calls []nodeapi.Call, res
 
 func (e sessionExecutor) RunChild(ctx context.Context, _ *topology.Topology, body func(context.Context, *Tx) error) error {
 	defer e.beginBlocking()()
-	return e.session.runSubtransaction(ctx, 0, body)
+	return e.session.runSubtransaction(ctx, nil, body)
 }
 
-func (s *Session) runSubtransaction(ctx context.Context, id uint64, body func(context.Context, *Tx) error) error {
-	child, err := s.beginChild(ctx, protocol.Request{ChildID: id})
+// runSubtransaction runs body in a child of s. future is nil for RunChild.
+func (s *Session) runSubtransaction(ctx context.Context, future *sessionChild, body func(context.Context, *Tx) error) error {
+	var request protocol.Request
+	if future != nil {
+		request.ChildID = future.id
+	}
+	child, err := s.beginChild(ctx, request)
 	if err == nil {
+		child.future = future
 		_, err = child.runBody(ctx, body)
 	}
 	return err
@@ -111,8 +117,8 @@ func (e sessionExecutor) StartChild(ctx context.Context, _ *topology.Topology, b
 	if err := s.prepareOperation(ctx); err != nil {
 		return s.addFailedChild(err)
 	}
-	c := s.startChild(ctx, func(ctx context.Context, id uint64) ([]byte, error) {
-		return nil, s.runSubtransaction(ctx, id, detachBody(body))
+	c := s.startChild(ctx, func(ctx context.Context, c *sessionChild) ([]byte, error) {
+		return nil, s.runSubtransaction(ctx, c, detachBody(body))
 	})
 	c.hasBody = true
 	return c
@@ -125,7 +131,11 @@ func (e sessionExecutor) AddFailedChild(ctx context.Context, failure error) node
 }
 
 // FailRequirement aborts a transaction that another Session can commit, because that would not learn of the failure.
+// Like an activity of a procedure, it ignores the operation of an orphan.
 func (e sessionExecutor) FailRequirement(ctx context.Context) error {
+	if e.session.isOrphan() {
+		return nil
+	}
 	top := e.session
 	for top.parent != nil {
 		top = top.parent

@@ -82,8 +82,13 @@ func (s *Session) confirmAbort(ctx context.Context) error {
 	return err
 }
 
+// isOrphan reports whether s or an ancestor was aborted or cancelled, other than because of its own failure.
+func (s *Session) isOrphan() bool {
+	return s.getState().isDiscarded || s.future != nil && s.future.isUndone.Load() || s.parent != nil && s.parent.isOrphan()
+}
+
 // abortTopLevel aborts the transaction of s, which has no parent but may be a resumed subtransaction. It returns nil
-// once that transaction has ended.
+// once that transaction has ended, or if the coordinator reports that s is an orphan.
 func (s *Session) abortTopLevel(ctx context.Context) error {
 	if s.principal != nil {
 		if err := s.Abort(ctx); !errors.Is(err, ErrAlreadyCommitted) {
@@ -91,13 +96,18 @@ func (s *Session) abortTopLevel(ctx context.Context) error {
 		}
 		return nil
 	}
+	scope := protocol.AbortTopLevelUnlessAborted
+	if failure := s.getState().err; failure != nil && failure != error(errRequiredAbort) { //nolint:errorlint // errors.Is matches any abort.
+		// s may have aborted its handle because of that failure.
+		scope = protocol.AbortTopLevel
+	}
 	s.recordFailure(errRequiredAbort)
 	ctx = context.WithoutCancel(ctx)
-	abort := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(protocol.AbortTopLevel)}
-	if _, err := s.sendUntilDecided(ctx, abort, abortTimeout, nil); err != nil {
+	abort := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(scope)}
+	if response, err := s.sendUntilDecided(ctx, abort, abortTimeout, nil); err != nil || response.Outcome == protocol.OutcomeOpen {
 		return err
 	}
-	// A coordinator that ignores AbortTopLevel gives the same response.
+	// A coordinator that does not know scope aborts only the handle, and gives the same response.
 	response, err := s.sendUntilDecided(ctx, protocol.Request{Kind: protocol.RequestGetOutcome}, abortTimeout, nil)
 	if err == nil && response.Outcome == protocol.OutcomeOpen {
 		return txerror.New(CodeUnavailable, "the coordinator of transaction %s has aborted only the subtransaction", s.handle.Transaction)

@@ -30,6 +30,10 @@ type sessionState struct {
 	err error
 	// timestamp is set in sessionCommitted.
 	timestamp Timestamp
+	// isCommittedByOther marks a sessionCommitted that no commit request of this Session has caused.
+	isCommittedByOther bool
+	// isDiscarded reports an abort that no failure of the Session has preceded, so that its operations are orphans.
+	isDiscarded bool
 }
 
 // mayHaveCommitted reports whether the Session has sent a commit that was not refused.
@@ -57,6 +61,14 @@ func (s *sessionState) markFailed(failure error) {
 	if s.phase == sessionOpen || s.phase == sessionRequirementFailed {
 		s.phase = sessionRollbackOnly
 	}
+}
+
+// markDiscarded precedes the markFailed of an abort that the caller or another holder has requested.
+func (s *sessionState) markDiscarded() { s.isDiscarded = s.isDiscarded || s.phase == sessionOpen }
+
+// markCommitted keeps another holder's commit apart, because that may lack work of this Session.
+func (s *sessionState) markCommitted(timestamp Timestamp) {
+	*s = sessionState{phase: sessionCommitted, timestamp: timestamp, isCommittedByOther: s.isCommittedByOther || !s.mayHaveCommitted()}
 }
 
 func (s *sessionState) beginCommit() {
@@ -121,7 +133,7 @@ func (s *Session) recordAbort(cause error) {
 
 func (s *Session) recordCommit(timestamp Timestamp) {
 	s.client.observeTimestamp(timestamp)
-	s.updateState(func(state *sessionState) { *state = sessionState{phase: sessionCommitted, timestamp: timestamp} })
+	s.updateState(func(state *sessionState) { state.markCommitted(timestamp) })
 	s.stopOperations(ErrAlreadyCommitted)
 }
 

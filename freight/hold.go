@@ -135,8 +135,7 @@ var outcomeStatuses = map[fencetx.Outcome]Status{
 }
 
 // CommitHold commits a hold through any node, and returns StatusCommitted, also for a repeat. A hold that
-// was aborted or has expired is an error with the retry class fencetx.RetryTransaction, after which no
-// booking skips its windows.
+// has aborted, for any cause, gives fencetx.ErrAborted or fencetx.ErrExpired, after which no booking skips its windows.
 func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) {
 	if err := fencetx.CheckOutsideTransaction(ctx); err != nil {
 		return Result{}, err
@@ -146,6 +145,10 @@ func (c *Client) CommitHold(ctx context.Context, holdID string) (Result, error) 
 		return Result{}, err
 	}
 	timestamp, err := session.Commit(ctx)
+	if cause := context.Cause(session.GetContext()); errors.Is(cause, fencetx.ErrAborted) {
+		// err has the code of the abort's cause, which would ask the caller to repeat this request.
+		err = cause
+	}
 	if fencetx.GetRetryClass(err) == fencetx.RetryTransaction {
 		err = cmp.Or(c.confirmRelease(ctx, holdID), err)
 	}

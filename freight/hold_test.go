@@ -190,3 +190,23 @@ func testOnlyRenewedHoldOutlivesDeadline(t *testing.T) {
 	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, renewedID))
 	f.expectHolders(windows, f.qualifyName("renewed"), booking.ID)
 }
+
+func TestAbortedHoldAsksForRepeat(t *testing.T) { virtualtest.Run(t, testAbortedHoldAsksForRepeat) }
+
+// testAbortedHoldAsksForRepeat commits a hold at the node that has aborted it when it lost the leadership.
+func testAbortedHoldAsksForRepeat(t *testing.T) {
+	cluster := startCluster(t, fencetxtest.Options{})
+	f := newFixture(t, cluster)
+	window := f.createWindows(siteB)[0]
+	holdID := f.expectStatus(freight.StatusHeld, window)(f.client.Hold(f.ctx, f.newBooking("1", withBerth(window)))).HoldID
+	cluster.IsolateNode(0)
+	time.Sleep(2 * time.Second)
+	cluster.HealLinks()
+	for range 20 {
+		// The leadership returns during these attempts.
+		time.Sleep(time.Second)
+		if _, err := f.client.CommitHold(f.ctx, holdID); !errors.Is(err, fencetx.ErrAborted) {
+			t.Fatalf("committing the aborted hold returned %v, expected ErrAborted", err)
+		}
+	}
+}

@@ -182,9 +182,13 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`recover` ignored terms, and deleted the replica with the commits](bug-08-recover-ignores-terms.md)
 - [A lost descriptor or topology made a node discard intact replicas](bug-09-damaged-descriptor-deletes-replica.md)
 - [A recovered group accepted its next loss by itself](bug-10-sole-voter-accepts-own-loss.md)
+- [A service's abort let the owner commit half of a transfer](bug-100-service-abort-keeps-parent.md)
+- [A Go holder's `Commit` succeeded without its write](bug-101-commit-hides-failed-work.md)
 - [The client's own repeat overwrote a later acknowledged write](bug-102-late-copy-of-a-repeated-run.md)
 - [1,250 cents committed as 125,000](bug-103-values-change-in-transit.md)
+- [Another holder's failure made an existing record read as absent](bug-104-abort-cause-answers-other-record.md)
 - [`bench` wrote into the cluster of `FENCETX_URL`](bug-107-bench-uses-environment-url.md)
+- [`CommitHold` of an aborted hold answered `outcome_unknown` at every repeat](bug-108-aborted-hold-stays-unknown.md)
 - [Errors that a retry would cure were called final](bug-109-curable-errors-called-final.md)
 - [One old disk from just after `recover` served alone](bug-11-old-sole-voter.md)
 - [An equal repeat got `idempotency_key_reused`](bug-110-quoted-zero-in-key-digest.md)
@@ -199,9 +203,11 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
+- [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
+- [An orphan's required operation aborted its owner, and an unsent `Commit` ended a renewal](bug-152-orphan-aborts-owner.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
 - [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)
@@ -289,6 +295,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A change of all peer addresses could not roll](bug-97-address-change.md)
 - [An index build has an unstated byte limit](bug-98-index-build-byte-limit.md)
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
+- [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
 - [`add-site` never finishes with round trips of 300 ms](bug-new-add-site-over-long-round-trips.md)

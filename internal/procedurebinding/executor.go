@@ -86,8 +86,9 @@ func (e activityExecutor[R]) StartChild(ctx context.Context, layout *topology.To
 func (f *childFrame) runBody(a *activity.Activity) ([]byte, error) {
 	ctx := a.GetContext()
 	if f.ctx != f.parent.GetContext() {
+		values := context.WithValue(context.WithValue(f.ctx, protocol.CallerKey{}, a.GetClient()), nodeapi.TransactionKey{}, true)
 		// The children of a may outlive its body, so only the end of a releases the merged context.
-		ctx, _ = nodeapi.MergeContexts(context.WithValue(f.ctx, protocol.CallerKey{}, a.GetClient()), ctx)
+		ctx, _ = nodeapi.MergeContexts(values, ctx)
 	}
 	f.tx = newActivityTx(a, f.layout)
 	f.err = txerror.ReplaceNilPointer(f.body(ctx, &f.tx))

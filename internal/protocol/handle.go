@@ -96,3 +96,15 @@ func NewUnknownHandleError(code txerror.Code, format string, arguments ...any) *
 	err.Reason = ReasonUnknownHandle
 	return err
 }
+
+// ReasonAlreadyCommitted accompanies the refusal of an operation whose handle has committed.
+const ReasonAlreadyCommitted = "already_committed"
+
+// ConvertCommitFailure returns the error of an operation on a handle whose commit has failed with cause. The code and
+// the reason of cause may describe a record, so that they would pass for the operation's own result.
+func ConvertCommitFailure(cause *txerror.Error) *txerror.Error {
+	if cause.Code == txerror.Aborted || cause.Code == txerror.Expired {
+		return cause
+	}
+	return txerror.New(txerror.Aborted, "the transaction has aborted, because its commit failed with %s: %s", cause.Code, cause.Message)
+}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -59,13 +60,17 @@ var ErrRequestCanceled = txerror.New(txerror.Canceled, "the client canceled the 
 // CancelUnread is the Arguments of a RequestCancelChild for a call whose output the client's code has not seen.
 const CancelUnread = "unread"
 
-// AbortTopLevel is the Arguments of a RequestAbort for the top-level transaction of Handle. A release without cluster
-// version 6 ignores it, and aborts only Handle.
-const AbortTopLevel = "top-level"
+// The Arguments of a RequestAbort for the top-level transaction of Handle. An orphan must not abort its live ancestors,
+// so the coordinator ignores the request if Handle has aborted, and responds with OutcomeOpen.
+const (
+	AbortTopLevelUnlessAborted = "top-level-unless-aborted"
+	// AbortTopLevel also applies if a RequestAbort of Handle itself has ended it, which the same client may have sent.
+	AbortTopLevel = "top-level"
+)
 
-// AbortKeepingParent is the Arguments of a RequestAbort that discards an open subtransaction on purpose, so that it
-// does not fail its parent despite Request.FailsParent. It has no effect on a subtransaction that has already failed.
-const AbortKeepingParent = "keep-parent"
+// EncodeKeepParent returns the Arguments of a RequestBeginChild with Request.FailsParent, and of the RequestAbort that
+// discards that subtransaction, while it is open, without failing its parent. Both need the same key.
+func EncodeKeepParent(key uint64) []byte { return strconv.AppendUint([]byte("keep-parent "), key, 10) }
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
 // ParseHandle convert it to and from text.
@@ -142,6 +147,8 @@ const (
 	OutcomeAborted
 	// OutcomeRecorded accompanies an error that is final: only its record has committed (rule N5).
 	OutcomeRecorded
+	// OutcomeChildAborted accompanies the error of an operation whose Handle has aborted, in an open transaction.
+	OutcomeChildAborted
 )
 
 // Ended describes a handle that RequestRenew did not renew.

@@ -941,8 +941,10 @@ type BeginChildRequest struct {
 	OperationId uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// If the subtransaction fails or is aborted without keep_parent, a Commit of handle aborts.
 	RollbackOnFailure bool `protobuf:"varint,4,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only an Abort with the same value can keep the parent. Set a random number if another client gets the new handle.
+	KeepParentKey uint64 `protobuf:"fixed64,5,opt,name=keep_parent_key,json=keepParentKey,proto3" json:"keep_parent_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginChildRequest) Reset() {
@@ -1001,6 +1003,13 @@ func (x *BeginChildRequest) GetRollbackOnFailure() bool {
 		return x.RollbackOnFailure
 	}
 	return false
+}
+
+func (x *BeginChildRequest) GetKeepParentKey() uint64 {
+	if x != nil {
+		return x.KeepParentKey
+	}
+	return 0
 }
 
 type BeginChildResponse struct {
@@ -2385,7 +2394,9 @@ type AbortRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	// Lets the parent commit without this open subtransaction, although that began with rollback_on_failure.
-	KeepParent    bool `protobuf:"varint,2,opt,name=keep_parent,json=keepParent,proto3" json:"keep_parent,omitempty"`
+	KeepParent bool `protobuf:"varint,2,opt,name=keep_parent,json=keepParent,proto3" json:"keep_parent,omitempty"`
+	// keep_parent has no effect unless this equals the keep_parent_key of the subtransaction's BeginChild.
+	KeepParentKey uint64 `protobuf:"fixed64,3,opt,name=keep_parent_key,json=keepParentKey,proto3" json:"keep_parent_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2432,6 +2443,13 @@ func (x *AbortRequest) GetKeepParent() bool {
 		return x.KeepParent
 	}
 	return false
+}
+
+func (x *AbortRequest) GetKeepParentKey() uint64 {
+	if x != nil {
+		return x.KeepParentKey
+	}
+	return 0
 }
 
 type AbortResponse struct {
@@ -3702,13 +3720,14 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\vdeadline_ms\x18\x02 \x01(\rR\n" +
 	"deadlineMs\x12\x10\n" +
-	"\x03age\x18\x03 \x01(\x03R\x03age\"\x9d\x01\n" +
+	"\x03age\x18\x03 \x01(\x03R\x03age\"\xc5\x01\n" +
 	"\x11BeginChildRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12!\n" +
 	"\foperation_id\x18\x03 \x01(\x06R\voperationId\x12.\n" +
-	"\x13rollback_on_failure\x18\x04 \x01(\bR\x11rollbackOnFailure\",\n" +
+	"\x13rollback_on_failure\x18\x04 \x01(\bR\x11rollbackOnFailure\x12&\n" +
+	"\x0fkeep_parent_key\x18\x05 \x01(\x06R\rkeepParentKey\",\n" +
 	"\x12BeginChildResponse\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\"\xaf\x01\n" +
 	"\n" +
@@ -3812,11 +3831,12 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\".\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"G\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"o\n" +
 	"\fAbortRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\vkeep_parent\x18\x02 \x01(\bR\n" +
-	"keepParent\">\n" +
+	"keepParent\x12&\n" +
+	"\x0fkeep_parent_key\x18\x03 \x01(\x06R\rkeepParentKey\">\n" +
 	"\rAbortResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fencetx.v1.OutcomeR\aoutcome\"+\n" +
 	"\x11GetOutcomeRequest\x12\x16\n" +

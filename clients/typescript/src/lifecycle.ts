@@ -9,7 +9,7 @@ import { FencetxError, hasAbortedOutcome } from "./errors.js";
 import { Outcome, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { Operation } from "./operation.js";
 import { newAlreadyCommittedError } from "./renewer.js";
-import { convertLostResponse, isUndecidedOnHandle, runWithRetries } from "./retry.js";
+import { convertLostResponse, isUndecidedOnHandle, runWithRetries, waitForStart } from "./retry.js";
 import type { RetryOptions, RetryPolicy } from "./retry.js";
 import { watchSignal } from "./signal.js";
 
@@ -31,7 +31,7 @@ type State =
   | { name: "unrenewed" | "rollback_only" | "aborted"; error: FencetxError };
 
 /** Origin says how a transaction began. A failure of a contained child leaves its parent open. */
-export type Origin = { kind: "begun" | "resumed" } | { kind: "child" | "contained_child"; parent: Lifecycle };
+export type Origin = { kind: "begun" | "resumed" } | { kind: "child" | "contained_child"; parent: Lifecycle; keepParentKey: bigint };
 
 const { method } = TransactionService;
 const commitTimeoutMs = 10_000;
@@ -49,6 +49,8 @@ export class Lifecycle {
   readonly #channel: Channel;
   readonly #parent: Lifecycle | undefined;
   readonly #failsParent: boolean;
+  /** Only the client that began a child has this key, so the abort of any other holder fails the parent. */
+  readonly #keepParentKey: bigint | undefined;
   readonly #controller = new AbortController();
   readonly #pendingOperations = new Set<Operation<unknown>>();
   #state: State = { name: "open" };
@@ -63,6 +65,7 @@ export class Lifecycle {
     if ("parent" in origin) {
       const { signal } = origin.parent;
       this.#parent = origin.parent;
+      this.#keepParentKey = origin.keepParentKey;
       const endWatch = watchSignal(signal, () => this.#preventCommit(signal.reason));
       watchSignal(this.signal, endWatch);
     }
@@ -240,13 +243,17 @@ export class Lifecycle {
 
   /** #commitBarrier throws only a refusal that leaves the transaction open. */
   async #commitBarrier(options: RetryOptions): Promise<void> {
-    const handle = await this.barrierHandle?.catch(() => undefined);
-    if (handle === undefined || this.#hasFailed()) {
+    const barrier = this.barrierHandle?.catch(() => undefined);
+    if (barrier === undefined || this.#hasFailed()) {
       return;
     }
     try {
-      await this.#sendCommit(handle, options);
-      this.barrierHandle = undefined;
+      const remaining = await waitForStart(barrier, resolveCommitOptions(options), "the holder's subtransaction");
+      const handle = await barrier;
+      if (handle !== undefined && !this.#hasFailed()) {
+        await this.#sendCommit(handle, remaining);
+        this.barrierHandle = undefined;
+      }
     } catch (thrown) {
       const error = thrown as FencetxError;
       if (hasAbortedOutcome(error)) {
@@ -260,9 +267,8 @@ export class Lifecycle {
     }
   }
 
-  async #sendCommit(handle: string, { maxAttempts, signal, timeoutMs }: RetryOptions): Promise<bigint> {
-    const options = { maxAttempts, signal, timeoutMs: timeoutMs ?? commitTimeoutMs };
-    const { message } = await runWithRetries(commitPolicy, options, (attempt) =>
+  async #sendCommit(handle: string, options: RetryOptions): Promise<bigint> {
+    const { message } = await runWithRetries(commitPolicy, resolveCommitOptions(options), (attempt) =>
       this.#channel.sendRequest(method.commit, { handle }, attempt),
     );
     return message.timestamp;
@@ -271,6 +277,7 @@ export class Lifecycle {
   /** #recordCommitError returns the error for the caller. unknownError is that of an earlier commit. */
   async #recordCommitError(error: FencetxError, unknownError?: FencetxError, signal?: AbortSignal): Promise<FencetxError> {
     if (hasAbortedOutcome(error)) {
+      this.#controller.abort(convertCommitFailure(error));
       this.#recordAbort(error);
       if (this.#failsParent) {
         this.#parent?.recordFailure(error);
@@ -300,7 +307,7 @@ export class Lifecycle {
 
   /** abort implements Transaction.abort. */
   async abort(): Promise<void> {
-    const keepParent = !this.#hasFailed();
+    const keepParent = this.#parent !== undefined && !this.#hasFailed();
     this.#preventCommit(new FencetxError("aborted", "Transaction.abort was called"));
     let error = await (this.#getFailedParent() ? this.#confirmAbort() : this.#requestAbort(keepParent));
     if (error !== undefined && error.reason !== "already_committed" && this.#parent !== undefined) {
@@ -346,7 +353,7 @@ export class Lifecycle {
   async #sendAbort(keepParent: boolean): Promise<FencetxError | undefined> {
     try {
       const { message } = await runWithRetries(abortPolicy, { timeoutMs: abortTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.abort, { handle: this.handle, keepParent }, attempt),
+        this.#channel.sendRequest(method.abort, { handle: this.handle, keepParent, keepParentKey: this.#keepParentKey }, attempt),
       );
       if (message.outcome === Outcome.COMMITTED) {
         return newAlreadyCommittedError();
@@ -389,6 +396,10 @@ export class Lifecycle {
   }
 }
 
+function resolveCommitOptions({ maxAttempts, signal, timeoutMs = commitTimeoutMs }: RetryOptions): RetryOptions {
+  return { maxAttempts, signal, timeoutMs };
+}
+
 /** newRollbackOnlyError keeps the code and the reason of cause, which decide whether the transaction is retried. */
 function newRollbackOnlyError(cause: unknown): FencetxError {
   const description = cause instanceof Error ? cause.message : inspect(cause);
@@ -398,6 +409,12 @@ function newRollbackOnlyError(cause: unknown): FencetxError {
     return new FencetxError(cause.code, message, { reason: cause.reason, retryAfterMs: cause.retryAfterMs, cause });
   }
   return new FencetxError("invalid_argument", message, { reason: "rollback_only", cause });
+}
+
+/** convertCommitFailure returns the error of later operations. The code of cause may describe another holder's record. */
+function convertCommitFailure(cause: FencetxError): FencetxError {
+  const message = `the transaction has aborted, because its commit failed with ${cause.code}: ${cause.message}`;
+  return cause.code === "aborted" || cause.code === "expired" ? cause : new FencetxError("aborted", message, { cause });
 }
 
 function newLateOperationError(): FencetxError {

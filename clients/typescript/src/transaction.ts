@@ -222,7 +222,7 @@ export class Transaction {
     });
   }
 
-  /** beginChild opens a subtransaction, which must end before this transaction commits. Its abort is no failure. */
+  /** beginChild opens a subtransaction, which must end before this transaction commits. Its abort is no failure, unlike that of another holder. */
   beginChild(options: RetryOptions = {}): Promise<Transaction> {
     return this.#lifecycle.runOperation(() => this.#sendBeginChild("child", options));
   }
@@ -277,8 +277,9 @@ export class Transaction {
   }
 
   async #sendBeginChild(kind: ChildKind, options: RetryOptions): Promise<Transaction> {
-    const { handle } = await this.#sendOperation(method.beginChild, { rollbackOnFailure: kind === "child" }, options);
-    return new Transaction(this.#channel, new Lifecycle(this.#channel, handle, { kind, parent: this.#lifecycle }));
+    const keepParentKey = randomBytes(8).readBigUInt64LE() | 1n;
+    const { handle } = await this.#sendOperation(method.beginChild, { rollbackOnFailure: kind === "child", keepParentKey }, options);
+    return new Transaction(this.#channel, new Lifecycle(this.#channel, handle, { kind, parent: this.#lifecycle, keepParentKey }));
   }
 
   async #sendAdd(key: Key, delta: bigint, options: AddOptions, mode: FailureMode): Promise<void> {
@@ -388,6 +389,11 @@ export class Transaction {
   #recordFatalError(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
     if (hasAbortedOutcome(error)) {
       this.#lifecycle.recordTopLevelAbort(error);
+      return error;
+    }
+    if (isFencetxError(error, "invalid_argument", "already_committed")) {
+      // Another holder has committed without this operation, so the commit of this one must not succeed.
+      this.#lifecycle.recordFailure(error);
       return error;
     }
     const isLost = error.code === "outcome_unknown";

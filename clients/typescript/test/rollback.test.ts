@@ -356,3 +356,20 @@ test("each holder commits its own work, whose locks its children can use", async
   assert.equal(await owner.commit(), await worker.commit());
   assert.equal(await readTarget(), 321n);
 });
+
+test("the signal of commit ends its wait for the holder's subtransaction", async (t) => {
+  const { target, readTarget } = await createTransfer(t);
+  const { client, proxy } = await createProxiedClient(t);
+  const owner = await client.beginTransaction();
+  assert.ok(owner.handle);
+  const barrierResponse = new EventTarget();
+  const isReleased = once(barrierResponse, "release");
+  // The proxy answers the BeginChild only after the release.
+  proxy.repeatedMethods.add("BeginChild");
+  proxy.onRepeat = async () => void (await isReleased);
+  assert.equal((await owner.tryAddToCounter(target, 1n, { signal: AbortSignal.abort() })).ok, false);
+  await assert.rejects(owner.commit({ signal: AbortSignal.abort() }), { code: "canceled", message: /holder's subtransaction/ });
+  await owner.abort();
+  barrierResponse.dispatchEvent(new Event("release"));
+  assert.equal(await readTarget(), 0n);
+});

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -13,11 +14,36 @@ const (
 	errorOverheadBytes = 64
 )
 
-// abortCause is why a recent interactive transaction aborted.
+// abortCause is why an interactive activity aborted. Its err is nil if it has not.
 type abortCause struct {
 	err *txerror.Error
-	// secret is the result of bindSecret.
+	// secret is the result of bindSecret. It is set only in an abortCauseSet.
 	secret uint64
+	// isCommitFailure reports that err has failed a commit, and so may be the recorded failure of any operation.
+	isCommitFailure bool
+}
+
+// findAbortCause returns what has undone a or one of its local ancestors.
+func (a *Activity) findAbortCause() abortCause {
+	switch {
+	case a.err != nil || a.self == nil:
+		return abortCause{err: a.err, isCommitFailure: a.endedBy == protocol.RequestCommit}
+	case a.self.err != nil:
+		return abortCause{err: a.self.err}
+	default:
+		return a.self.parent.findAbortCause()
+	}
+}
+
+// hasAborted reports whether a or one of its local ancestors is undone.
+func (a *Activity) hasAborted() bool { return a.findAbortCause().err != nil }
+
+// getError returns the error of a request of the given kind. Only a commit gets the code of a recorded failure.
+func (c abortCause) getError(kind protocol.RequestKind) *txerror.Error {
+	if c.isCommitFailure && (kind != protocol.RequestCommit || c.err.Code == txerror.OutcomeUnknown) {
+		return protocol.ConvertCommitFailure(c.err)
+	}
+	return c.err
 }
 
 type abortCauseSet struct {

@@ -63,7 +63,9 @@ type Activity struct {
 	isSelector, isSelecting bool
 	// isHedged lets the activity outlive the loss of its calls. It marks a selector, a local call with a timeout,
 	// and their local descendants.
-	isHedged  bool
+	isHedged bool
+	// endedBy is the kind of the client's request that has ended an interactive activity, or 0.
+	endedBy   protocol.RequestKind
 	indexLink container.Link[*Activity]
 	context   atomic.Pointer[cancelContext]
 }

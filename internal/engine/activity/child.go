@@ -69,6 +69,8 @@ type childExtra struct {
 	isExemptFromSerialOrder bool
 	// needsFailureAck reports that the callee waits for a protocol.RequiredFailureAck.
 	needsFailureAck bool
+	// keepParentArguments are those of the RequestAbort that does not fail the parent, or empty if every abort does.
+	keepParentArguments string
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }

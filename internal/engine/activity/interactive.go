@@ -54,7 +54,7 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 			return nil, r.answerMismatch(leader, handle, principal)
 		}
 		if t.state != rootCommitting && (t.state == rootAborting || !t.checkFence()) {
-			return nil, protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted, Age: t.age}
+			return nil, protocol.Response{Err: t.top.findAbortCause().getError(kind), Outcome: protocol.OutcomeAborted, Age: t.age}
 		}
 		if handle.Token == s.token {
 			return &t.top, protocol.Response{}
@@ -76,7 +76,7 @@ func (r *Runtime) resolveHandle(leader *coordinator.Leader, handle protocol.Hand
 			Err: txerror.New(txerror.Aborted, "transaction %s has committed without this subtransaction, which was aborted", id)}
 	case outcome == protocol.OutcomeCommitted:
 	case cause.err != nil:
-		response.Outcome, response.Err = protocol.OutcomeAborted, cause.err
+		response.Outcome, response.Err = protocol.OutcomeAborted, cause.getError(kind)
 	case !r.hasAllChecksums(handle, principal):
 		return nil, r.refuseHandle(handle)
 	default:
@@ -131,6 +131,8 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		}
 		if response.Age = t.age; t.state == rootAborting || (t.state == rootEnded && t.top.err != nil) {
 			response.Outcome = protocol.OutcomeAborted
+		} else if response.Err != nil && isOperation(request.Kind) && a.self != nil && a.hasAborted() {
+			response.Outcome = protocol.OutcomeChildAborted
 		}
 		isAlive := response.Outcome == protocol.OutcomeOpen || response.Outcome == protocol.OutcomeCommitted && t.state != rootEnded
 		if isAlive && response.Err == nil && request.Kind != protocol.RequestBeginChild {
@@ -140,12 +142,16 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		}
 	}
 	isRequiredWork := request.FailsParent || request.Kind == protocol.RequestBeginChild
-	if isRequiredWork && a.phase != phaseRunning && a.findAbortCause() == nil {
+	if isRequiredWork && a.phase != phaseRunning && !a.hasAborted() {
 		a.recordLateOperation()
 	}
 	t.session.cancelable.acceptReceived(a, request.ReceivedIDs)
 	if a.self != nil && request.Kind == protocol.RequestCommit {
 		t.session.cancelable.acceptReceived(a.self.parent, request.ReceivedIDs)
+	}
+	if isOperation(request.Kind) && a.phase != phaseRunning {
+		a.refuseOperation(request, respond)
+		return nil
 	}
 	switch request.Kind {
 	case protocol.RequestBeginChild:
@@ -183,24 +189,19 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	case protocol.RequestGetOutcome:
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
-		if request.Kind == protocol.RequestAbort && string(request.Arguments) == protocol.AbortTopLevel {
-			a = &t.top
-		}
-		a.commitOrAbort(request, respond)
+		a.endHandle(request, respond)
 	}
 	return nil
 }
 
-// recordFailure makes a rollback-only: its commit, by any holder of its handle, fails with err or an earlier failure.
-func (a *Activity) recordFailure(err *txerror.Error) { a.addChild(&Child{}, err) }
-
-// recordLateOperation follows a request for a, which has committed without it. The open ancestor that has inherited the
-// writes of a becomes rollback-only, because they may be only a part of its client's work.
-func (a *Activity) recordLateOperation() {
-	for a.phase != phaseRunning && a.self != nil {
-		a = a.self.parent
+// isOperation reports whether a request of the given kind adds work to its handle.
+func isOperation(kind protocol.RequestKind) bool {
+	switch kind {
+	case protocol.RequestBeginChild, protocol.RequestAccess, protocol.RequestCall, protocol.RequestCallFirst, protocol.RequestEmit:
+		return true
+	default:
+		return false
 	}
-	a.recordFailure(nesting.ErrLateOperation)
 }
 
 // hasExemptChild reports that a is at the fan-out limit only with an empty subtransaction that has Request.FailsParent,
@@ -226,22 +227,6 @@ func (s *session) claimOperationID(id uint64) *txerror.Error {
 		s.operationIDs[id] = true
 	}
 	return nil
-}
-
-// adaptOutcome turns the outcome of a transaction that has ended into the response to request.
-func adaptOutcome(request *protocol.Request, ended protocol.Response) protocol.Response {
-	switch request.Kind {
-	case protocol.RequestCommit:
-	case protocol.RequestAbort, protocol.RequestGetOutcome:
-		if ended.Outcome == protocol.OutcomeAborted {
-			ended.Err = nil
-		}
-	default:
-		if ended.Err == nil {
-			ended.Err = txerror.New(txerror.InvalidArgument, "transaction %s has committed", request.Handle.Transaction)
-		}
-	}
-	return ended
 }
 
 // childTicket cancels a client's operation.
@@ -288,6 +273,9 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	if request.FailsParent {
 		// No code has learned of a failure that is not reported, so it fails the commit of a.
 		c.outcome = nesting.Outcome{}
+		if len(request.Arguments) > 0 {
+			c.ensureExtra().keepParentArguments = string(request.Arguments)
+		}
 	}
 	if env := t.runtime.env; request.Timeout > 0 {
 		env.Timers.Set(&c.ensureExtra().timer, addTimeout(env.Clock.GetNow(), request.Timeout), (*childTimeout)(c))
@@ -300,50 +288,11 @@ func (a *Activity) beginChild(request *protocol.Request) protocol.Response {
 	return protocol.Response{Handle: t.runtime.newHandle(t.id, token), Outcome: protocol.OutcomeOpen}
 }
 
-// commitOrAbort commits or aborts a, and responds with its outcome. A repeat gets the same outcome.
-func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protocol.Response)) {
-	isCommit := request.Kind == protocol.RequestCommit
-	if isCommit && a.phase == phaseRunning && a.runningCount > 0 {
-		respond(protocol.Response{Outcome: protocol.OutcomeOpen,
-			Err: txerror.New(txerror.InvalidArgument, "activity %s has %d unfinished operations or subtransactions; "+
-				"each child must end first, and each holder of a shared handle must commit its own work", a.getID(), a.runningCount)})
-		return
-	}
-	if t := a.tree.root; a.self == nil {
-		t.listeners = append(t.listeners, func(response protocol.Response) { respond(adaptOutcome(request, response)) })
-	}
-	if string(request.Arguments) == protocol.AbortKeepingParent && !isCommit && a.self != nil && a.phase == phaseRunning {
-		a.self.outcome.MarkReported()
-	}
-	if isCommit {
-		a.handleReturn(nil, nil)
-	} else {
-		a.fenceActivity(errClientAborted)
-	}
-	if a.self != nil {
-		a.self.parent.notifyAfter(a.self.getRange(), func() {
-			if err := a.findAbortCause(); err != nil {
-				respond(adaptOutcome(request, protocol.Response{Err: err, Outcome: protocol.OutcomeAborted}))
-			} else {
-				respond(protocol.Response{Outcome: protocol.OutcomeCommitted})
-			}
-		})
-	}
-}
-
-// findAbortCause returns the error that has undone a or one of its local ancestors, or nil.
-func (a *Activity) findAbortCause() *txerror.Error {
-	if a.err != nil || a.self == nil {
-		return a.err
-	}
-	return cmp.Or(a.self.err, a.self.parent.findAbortCause())
-}
-
 // describeCommit returns what the coordinator retains of the commit of the session's transaction.
 func (s *session) describeCommit() *coordinator.Retained {
 	retained := &coordinator.Retained{Secret: bindSecret(s.secret, s.principal)}
 	for token, a := range s.children {
-		if a.findAbortCause() != nil {
+		if a.hasAborted() {
 			retained.AbortedNonces = append(retained.AbortedNonces, getNonce(token))
 		}
 	}

@@ -61,8 +61,8 @@ func (b *renewalBatch) renewNextHandles() {
 		switch a, ended := b.runtime.resolveHandle(b.leader, handles[b.nextIndex], b.request); {
 		case a == nil:
 			b.ended = append(b.ended, protocol.Ended{Index: b.nextIndex, Outcome: ended.Outcome, Cause: ended.Err})
-		case a.findAbortCause() != nil:
-			b.ended = append(b.ended, protocol.Ended{Index: b.nextIndex, Outcome: protocol.OutcomeAborted, Cause: a.findAbortCause()})
+		case a.hasAborted():
+			b.ended = append(b.ended, protocol.Ended{Index: b.nextIndex, Outcome: protocol.OutcomeAborted, Cause: a.findAbortCause().getError(protocol.RequestRenew)})
 		default:
 			a.tree.root.renewDeadline()
 		}

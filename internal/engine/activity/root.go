@@ -160,7 +160,9 @@ func (t *root) beginAbort() {
 	t.leaveCohorts()
 	env.Timers.Set(&t.periodTimer, t.timestamp.Add(stallDelay), (*rootPeriod)(t))
 	if t.session != nil {
-		t.runtime.abortCauses.addCause(t.id, abortCause{err: t.top.err, secret: bindSecret(t.session.secret, t.session.principal)})
+		cause := t.top.findAbortCause()
+		cause.secret = bindSecret(t.session.secret, t.session.principal)
+		t.runtime.abortCauses.addCause(t.id, cause)
 		t.runtime.trackRelease(t.id, t.timestamp)
 	}
 	t.sendResponse(protocol.Response{Err: t.top.err, Outcome: protocol.OutcomeAborted})

@@ -138,7 +138,7 @@ func (s *Service) Begin(ctx context.Context, call *connect.Request[rpc.BeginRequ
 // BeginChild implements rpc.TransactionServiceHandler.
 func (s *Service) BeginChild(ctx context.Context, call *connect.Request[rpc.BeginChildRequest]) (*connect.Response[rpc.BeginChildResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestBeginChild, OperationID: call.Msg.OperationId, Timeout: convertMilliseconds(call.Msg.TimeoutMs)}
-	request.FailsParent = call.Msg.RollbackOnFailure
+	request.FailsParent, request.Arguments = call.Msg.RollbackOnFailure, protocol.EncodeKeepParent(call.Msg.KeepParentKey)
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.BeginChildResponse {
 		return &rpc.BeginChildResponse{Handle: protocol.EncodeHandle(response.Handle)}
 	})
@@ -170,7 +170,7 @@ func (s *Service) Commit(ctx context.Context, call *connect.Request[rpc.CommitRe
 func (s *Service) Abort(ctx context.Context, call *connect.Request[rpc.AbortRequest]) (*connect.Response[rpc.AbortResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestAbort}
 	if call.Msg.KeepParent {
-		request.Arguments = []byte(protocol.AbortKeepingParent)
+		request.Arguments = protocol.EncodeKeepParent(call.Msg.KeepParentKey)
 	}
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.AbortResponse {
 		return &rpc.AbortResponse{Outcome: outcomeMessages[response.Outcome]}

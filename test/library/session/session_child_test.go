@@ -91,7 +91,8 @@ func testSessionContextsRefuseTopLevelTransactions(t *testing.T) {
 	fixture.RequireNoError(t, err)
 	runInner := func(ctx context.Context, _ *fencetx.Tx) error { return client.RunTransaction(ctx, fixture.EmitTexts()) }
 	_, startErr := session.StartChild(ctx, runInner).Wait(ctx)
-	for _, err := range []error{runInner(session.GetContext(), nil), session.RunChild(ctx, runInner), startErr} {
+	procedureErr := fixture.RunRoot(ctx, client, func(_ context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, runInner) })
+	for _, err := range []error{runInner(session.GetContext(), nil), session.RunChild(ctx, runInner), startErr, procedureErr} {
 		fixture.CheckError(t, err, &fencetx.Error{Code: fencetx.CodeInvalidArgument, Reason: "inside_transaction"})
 	}
 	fixture.RequireNoError(t, runInner(fencetx.DetachContext(session.GetContext()), nil))

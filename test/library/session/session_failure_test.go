@@ -130,3 +130,18 @@ func testUnknownHandleReadsAsAbsent(t *testing.T) {
 	_, err := resumeSession(t, client, alterToken(t, handle)).GetCounter(ctx, key)
 	fixture.CheckError(t, err, fencetx.ErrAborted)
 }
+
+func TestUnsentCommitStopsRenewal(t *testing.T) { virtualtest.Run(t, testUnsentCommitStopsRenewal) }
+
+func testUnsentCommitStopsRenewal(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{StableLeaders: true})
+	key, _, _ := fixture.NewKeys(t)
+	session := beginWithWrite(ctx, t, cluster.Dial(0), key)
+	canceledContext, cancel := context.WithCancel(ctx)
+	cancel()
+	_, err := session.Commit(canceledContext)
+	fixture.CheckError(t, err, fencetx.ErrCanceled)
+	time.Sleep(2 * session.GetDeadline())
+	_, err = session.Commit(ctx)
+	fixture.CheckError(t, err, nil)
+}

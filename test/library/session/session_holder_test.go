@@ -157,3 +157,55 @@ func testOperationDuringCommitFailsParent(t *testing.T) {
 	fixture.CheckError(t, err, fencetx.ErrInvalidArgument)
 	fixture.CheckCounters(ctx, t, cluster.GetClient(0), map[fencetx.Key]int64{first: fixture.Absent, second: fixture.Absent})
 }
+
+func TestCommitHidesFailedWork(t *testing.T) { virtualtest.Run(t, testCommitHidesFailedWork) }
+
+func testCommitHidesFailedWork(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	key, _, _ := fixture.NewKeys(t)
+	addOne := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Add(ctx, key, 1, 0, 9) }
+	commitInOtherHolder := func(s *fencetx.Session) { commitSession(ctx, t, resumeSession(t, client, s.GetHandle())) }
+	for name, prepareHolder := range map[string]func(owner *fencetx.Session) *fencetx.Session{
+		"unread required step": func(owner *fencetx.Session) *fencetx.Session {
+			commitInOtherHolder(owner)
+			batch := owner.NewBatch()
+			batch.QueueAdd(key, 1, 0, 9, fencetx.Required())
+			batch.Run(ctx)
+			return owner
+		},
+		"lost result": func(owner *fencetx.Session) *fencetx.Session {
+			p := startProxy(t, cluster.GetURL(0))
+			config := fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, DisableDiscovery: true, FailureTimeout: failureTimeout}
+			service := resumeSession(t, dialCluster(ctx, t, config), owner.GetHandle())
+			commitSession(ctx, t, owner)
+			p.isMuted.Store(true)
+			service.StartChild(ctx, addOne)
+			return service
+		},
+		"late Cancel": func(owner *fencetx.Session) *fencetx.Session {
+			future := owner.StartChild(ctx, addOne)
+			time.Sleep(time.Second)
+			commitInOtherHolder(owner)
+			future.Cancel()
+			return owner
+		},
+		"late RunChild": func(owner *fencetx.Session) *fencetx.Session {
+			commitInOtherHolder(owner)
+			fixture.CheckError(t, owner.RunChild(ctx, addOne), fencetx.ErrAlreadyCommitted)
+			return owner
+		},
+		"future after its own commit": func(owner *fencetx.Session) *fencetx.Session {
+			commitSession(ctx, t, owner)
+			owner.StartChild(ctx, addOne)
+			return owner
+		},
+	} {
+		holder := prepareHolder(beginWithWrite(ctx, t, client, key))
+		for range 2 {
+			if _, err := holder.Commit(ctx); !errors.Is(err, fencetx.ErrAlreadyCommitted) {
+				t.Errorf("%s: the commit returned %v, expected ErrAlreadyCommitted", name, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package session_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
+	"github.com/galloway-freight/fencetx/test/library/fixture"
+)
+
+// lockWaitTime lets an operation reach its shard, and is shorter than the wait that ends in a conflict.
+const lockWaitTime = 50 * time.Millisecond
+
+func TestLateServiceAbortsOwner(t *testing.T) { virtualtest.Run(t, testLateServiceAbortsOwner) }
+
+func testLateServiceAbortsOwner(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	canceledContext, cancel := context.WithCancel(ctx)
+	cancel()
+	operations := map[string]func(*fencetx.Tx, fencetx.Key) error{
+		"sent": func(tx *fencetx.Tx, key fencetx.Key) error { return tx.Add(ctx, key, 1, 0, 9, fencetx.Required()) },
+		"canceled": func(tx *fencetx.Tx, key fencetx.Key) error {
+			return tx.Add(canceledContext, key, 1, 0, 9, fencetx.Required())
+		},
+		"invalid": func(tx *fencetx.Tx, key fencetx.Key) error { return tx.Add(ctx, key, 1, 9, 0, fencetx.Required()) },
+		"batch":   func(tx *fencetx.Tx, _ fencetx.Key) error { return runInvalidRequiredBatch(ctx, tx) },
+	}
+	for name, runOperation := range operations {
+		for _, handleKind := range []string{"delegated", "delegated with earlier work", "shared", "shared with earlier work"} {
+			virtualtest.RunStep(t, name+"/"+handleKind, func(t *testing.T) {
+				first, second, _ := fixture.NewKeys(t)
+				owner := beginWithWrite(ctx, t, client, first)
+				child := beginChildSession(ctx, t, owner)
+				handle := child.GetHandle()
+				if strings.HasPrefix(handleKind, "delegated") {
+					var err error
+					handle, err = child.DelegateChild(ctx)
+					fixture.RequireNoError(t, err)
+				}
+				service := resumeSession(t, client, handle)
+				if strings.HasSuffix(handleKind, "work") {
+					fixture.RequireNoError(t, service.PutCounter(ctx, second, 1))
+				}
+				fixture.RequireNoError(t, child.Abort(ctx))
+				for range 2 {
+					if err := runOperation(service.Tx, second); err == nil || errors.Is(err, fencetx.ErrOutcomeUnknown) {
+						t.Errorf("the required operation returned %v, expected a definite error", err)
+					}
+				}
+				commitSession(ctx, t, owner)
+				fixture.CheckCounters(ctx, t, client, map[fencetx.Key]int64{first: 1, second: fixture.Absent})
+			})
+		}
+	}
+}
+
+func TestInterruptedRequirementAbortsSession(t *testing.T) {
+	virtualtest.Run(t, testInterruptedRequirementAbortsSession)
+}
+
+// testInterruptedRequirementAbortsSession expects the same result of each program as a procedure and as a session.
+func testInterruptedRequirementAbortsSession(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	_, key, _ := fixture.NewKeys(t)
+	// A procedure does not wait for the lock of a session, so another procedure has it.
+	locked, release, released := make(chan error, 1), make(chan struct{}), make(chan error)
+	go func() {
+		released <- fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+			locked <- tx.PutCounter(ctx, key, 1)
+			<-release
+			return nil
+		})
+	}()
+	fixture.RequireNoError(t, fixture.ReceiveValue(ctx, t, locked))
+	defer func() {
+		close(release)
+		fixture.CheckError(t, <-released, nil)
+	}()
+	addRequired := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Add(ctx, key, 1, 0, 9, fencetx.Required()) }
+	cancelChild := func(body fixture.TxFunc) fixture.TxFunc {
+		return func(ctx context.Context, tx *fencetx.Tx) error {
+			future := tx.StartChild(ctx, body)
+			time.Sleep(lockWaitTime)
+			future.Cancel()
+			return nil
+		}
+	}
+	for name, test := range map[string]struct {
+		program  fixture.TxFunc
+		expected error
+	}{
+		"canceled child":      {cancelChild(addRequired), nil},
+		"canceled grandchild": {cancelChild(func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, addRequired) }), nil},
+		"operation after Cancel": {cancelChild(func(ctx context.Context, tx *fencetx.Tx) error {
+			<-ctx.Done()
+			return addRequired(ctx, tx)
+		}), nil},
+		"failed parent": {func(ctx context.Context, tx *fencetx.Tx) error {
+			return tx.RunChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+				tx.StartChild(ctx, addRequired)
+				time.Sleep(lockWaitTime)
+				return fencetx.NewError("rejected", "the parent fails")
+			})
+		}, nil},
+		"timeout": {func(ctx context.Context, tx *fencetx.Tx) error {
+			ctx, cancel := context.WithTimeout(ctx, lockWaitTime)
+			defer cancel()
+			_, err := tx.StartChild(ctx, addRequired).Wait(ctx)
+			return err
+		}, fencetx.ErrInvalidArgument},
+	} {
+		body := func(ctx context.Context, tx *fencetx.Tx) error {
+			_ = test.program(ctx, tx)
+			// The orphan handles its error meanwhile.
+			time.Sleep(lockWaitTime)
+			return nil
+		}
+		if err := fixture.RunRoot(ctx, client, body); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the procedure returned %v, expected %v", name, err, test.expected)
+		}
+		if err := client.RunTransaction(ctx, body); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the session returned %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestOwnAbortHidesRequiredFailure(t *testing.T) {
+	virtualtest.Run(t, testOwnAbortHidesRequiredFailure)
+}
+
+// testOwnAbortHidesRequiredFailure loses the request of a service, which therefore aborts its own handle first.
+func testOwnAbortHidesRequiredFailure(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	key, _, _ := fixture.NewKeys(t)
+	owner := beginWithWrite(ctx, t, cluster.Dial(0), key)
+	child := beginChildSession(ctx, t, owner)
+	p := startProxy(t, cluster.GetURL(0))
+	config := fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, DisableDiscovery: true, FailureTimeout: failureTimeout}
+	service := resumeSession(t, dialCluster(ctx, t, config), child.GetHandle())
+	p.isMuted.Store(true)
+	fixture.CheckError(t, service.Add(ctx, key, 1, 0, 9, fencetx.Required()), fencetx.ErrUnavailable)
+	_, err := owner.Commit(ctx)
+	fixture.CheckError(t, err, fencetx.ErrAborted)
+}
