@@ -1,11 +1,33 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/galloway-freight/fencetx/internal/admin"
 )
+
+// The command waits up to firstElectionsTimeout for a new cluster to become healthy, and asks after each healthPollInterval.
+const firstElectionsTimeout, healthPollInterval = 15 * time.Second, 200 * time.Millisecond
+
+// waitUntilHealthy lets the next command of a script succeed. It reports no failure, because the cluster exists in any case.
+func waitUntilHealthy(ctx context.Context, client *admin.Client) {
+	ctx, cancel := context.WithTimeout(ctx, firstElectionsTimeout)
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(healthPollInterval):
+		}
+		if status, err := client.GetClusterStatus(ctx); err == nil && status.IsHealthy {
+			return
+		}
+	}
+}
 
 func newBootstrapCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -32,6 +54,7 @@ func newBootstrapCommand() *cobra.Command {
 		if !result.IsCreated {
 			return PrintResult(command, result, fmt.Sprintf("The cluster already exists, as instance %s. Nothing was changed.", result.Instance))
 		}
+		waitUntilHealthy(ctx, remote.newAdminClient())
 		return PrintResult(command, result, fmt.Sprintf("Created the cluster, as instance %s.", result.Instance))
 	}
 	return command

@@ -19,13 +19,17 @@ type recoveryPlanner interface {
 // fetchRecoveryAdvice returns the command that continues the groups which wait in status, or "" if none needs one.
 func fetchRecoveryAdvice(ctx context.Context, planner recoveryPlanner, status *adminv1.ClusterStatus) string {
 	hasJoined := func(node *adminv1.NodeStatus) bool { return node.Instance != "" }
-	if len(admin.ListWaitingGroups(status, nil)) == 0 || !slices.ContainsFunc(status.Nodes, hasJoined) {
+	waitingGroups := admin.ListWaitingGroups(status, nil)
+	if len(waitingGroups) == 0 || !slices.ContainsFunc(status.Nodes, hasJoined) || areGroupsStarting(status, waitingGroups) {
 		return ""
 	}
 	if len(status.Nodes)+len(status.UnreachableNodes) > maxListedNodes {
 		// A preview collects the evidence of every group from every node, which is too much for each election.
 		return "if groups keep waiting, first start the unreachable nodes, which loses nothing; if you cannot, " +
 			"`fencetx recover --lost NODE,...` previews a recovery"
+	}
+	if index := slices.IndexFunc(status.UnreachableNodes, (*adminv1.UnreachableNode).GetIsLate); index >= 0 {
+		return fmt.Sprintf("%s has answered its peers within the last seconds, so repeat this command", status.UnreachableNodes[index].Name)
 	}
 	silent := container.ConvertSlice(status.UnreachableNodes, (*adminv1.UnreachableNode).GetName)
 	lost, command, condition := slices.Concat(silent, listSupersededNodes(status)), "fencetx recover", ""
@@ -55,6 +59,25 @@ func fetchRecoveryAdvice(ctx context.Context, planner recoveryPlanner, status *a
 		return fmt.Sprintf("%s`%s --apply` continues the waiting groups, and loses no commit%s",
 			condition, command, formatAssumption(plan))
 	}
+}
+
+// areGroupsStarting reports that each of groups is new, and gets its first leader unaided. A preview would take its empty
+// replicas for lost ones.
+func areGroupsStarting(status *adminv1.ClusterStatus, groups []string) bool {
+	isNew, isStuck := map[string]bool{}, map[string]bool{}
+	for _, node := range status.Nodes {
+		if node.Directory.GetPhase() != "" {
+			return false
+		}
+		for _, replica := range node.Replicas {
+			isNew[replica.Group] = isNew[replica.Group] || replica.IsEmpty
+			isStuck[replica.Group] = isStuck[replica.Group] || replica.HasBlankQuorum || replica.Loss != nil || replica.Damage != "" || replica.IsDivergent
+		}
+		for _, group := range admin.ListDisputedGroups(node) {
+			isStuck[group] = true
+		}
+	}
+	return len(status.UnreachableNodes) == 0 && !slices.ContainsFunc(groups, func(group string) bool { return !isNew[group] || isStuck[group] })
 }
 
 // listSupersededNodes returns the stopped nodes whose generation has a lower counter than that of another node.

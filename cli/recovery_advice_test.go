@@ -53,6 +53,11 @@ func TestRecoveryAdviceNamesOneCommand(t *testing.T) {
 		{nodes: nodes{refusing, newNode("c", "frozen", 0)}, unreachable: []*adminv1.UnreachableNode{{Name: "b"}},
 			plan: lossless, expected: "repeat the interrupted recovery, and omit from --lost each node that you can start " +
 				"first: `fencetx recover --lost b --apply` continues the waiting groups, and loses no commit"},
+		{nodes: nodes{refusing}, unreachable: []*adminv1.UnreachableNode{{Name: "b"}, {Name: "c", IsLate: true}}, plan: lossy,
+			expected: "c has answered its peers within the last seconds, so repeat this command"},
+		{nodes: nodes{newNode("a", "", 0, &adminv1.ReplicaStatus{Group: "g", IsEmpty: true})}, plan: lossy},
+		{nodes: nodes{newNode("a", "", 0, &adminv1.ReplicaStatus{Group: "g", IsEmpty: true, HasBlankQuorum: true})}, plan: lossy,
+			expected: "`fencetx recover --accept-loss --accept-empty g` continues the waiting groups, and may lose commits"},
 		{nodes: nodes{serving, disputed}, expected: "`fencetx recover --from NODE,... --accept-loss` " +
 			"continues the waiting groups, and may lose commits: no plan"},
 	} {

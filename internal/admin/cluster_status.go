@@ -77,6 +77,7 @@ func FetchMemberStatus(ctx context.Context, cluster Cluster, id ident.NodeID) (*
 
 // summarizeNodes derives the summary fields of result from result.Nodes.
 func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
+	markLateNodes(result)
 	omitStoppedPeers(result.Nodes)
 	leaderTerms := findLeaderTerms(result.Nodes)
 	var maxSkew time.Duration

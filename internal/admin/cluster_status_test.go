@@ -153,3 +153,18 @@ func TestSilentPeerMakesTheClusterDegraded(t *testing.T) {
 		t.Errorf("healthy = %t with %q; expected a cut to %s", status.IsHealthy, actual, peer.Name)
 	}
 }
+
+func TestUnreachableNodeIsLateUntilAPeerFindsItSilent(t *testing.T) {
+	frozen := &adminv1.NodeStatus{Instance: "1", Directory: &adminv1.DirectoryStatus{Phase: "frozen"}}
+	for _, test := range []struct {
+		first  *adminv1.NodeStatus
+		isLate bool
+	}{
+		{&adminv1.NodeStatus{Instance: "1"}, true}, {&adminv1.NodeStatus{Instance: "1", SilentPeers: []string{"n2"}}, false}, {frozen, false},
+	} {
+		test.first.Name, test.first.ClusterId = "n1", "test"
+		if status := gatherFromFakes(t, test.first, nil, nil); status.UnreachableNodes[0].IsLate != test.isLate {
+			t.Errorf("beside %v, the status has %v, expected IsLate=%t", test.first, status.UnreachableNodes[0], test.isLate)
+		}
+	}
+}

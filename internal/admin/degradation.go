@@ -32,6 +32,20 @@ func ListDegradations(node *adminv1.NodeStatus) (descriptions []string) {
 	return descriptions
 }
 
+// markLateNodes sets UnreachableNode.IsLate. Only a node that belongs to a running generation probes its peers.
+func markLateNodes(status *adminv1.ClusterStatus) {
+	isSilent, hasProbingNode := map[string]bool{}, false
+	for _, node := range status.Nodes {
+		hasProbingNode = hasProbingNode || node.Instance != "" && node.Directory.GetPhase() == "" && !node.IsDraining
+		for _, name := range node.SilentPeers {
+			isSilent[name] = true
+		}
+	}
+	for _, node := range status.UnreachableNodes {
+		node.IsLate = hasProbingNode && !isSilent[node.Name]
+	}
+}
+
 // omitStoppedPeers leaves the silent peers that show a fault of the network. A draining node answers no probe.
 func omitStoppedPeers(nodes []*adminv1.NodeStatus) {
 	isServing := make(map[string]bool, len(nodes))

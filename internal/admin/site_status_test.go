@@ -3,8 +3,12 @@ package admin
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,13 +16,16 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 )
 
-// fakeDelegate reports nodeCount nodes with one commit each.
+// fakeDelegate reports nodeCount nodes with one commit each, or fails if that is 0.
 type fakeDelegate struct {
 	fakeNode
 	nodeCount int
 }
 
 func (d fakeDelegate) GetSiteStatus(context.Context, *connect.Request[adminv1.GetSiteStatusRequest]) (*connect.Response[adminv1.GetSiteStatusResponse], error) {
+	if d.nodeCount == 0 {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	}
 	response := &adminv1.GetSiteStatusResponse{}
 	for range d.nodeCount {
 		response.Nodes = append(response.Nodes, &adminv1.NodeStatus{Counters: &adminv1.Counters{Commits: 1}})
@@ -26,30 +33,91 @@ func (d fakeDelegate) GetSiteStatus(context.Context, *connect.Request[adminv1.Ge
 	return connect.NewResponse(response), nil
 }
 
-func TestGatherAsksTheNodesOfALargeSiteOnlyIfItsDelegateFails(t *testing.T) {
-	const nodeCount = maxUndelegatedNodes + 1
-	cluster := &config.Cluster{ID: "test"}
-	// The delegates are correct, on an older topology, and unavailable.
-	for siteIndex, delegate := range []adminv1.AdminServiceHandler{fakeDelegate{nodeCount: nodeCount}, fakeDelegate{nodeCount: nodeCount - 1}, fakeNode{}} {
+// gatheringNode is a delegate that asks its site.
+type gatheringNode struct {
+	fakeNode
+	cluster   *Cluster
+	siteIndex int
+}
+
+func (n gatheringNode) GetSiteStatus(ctx context.Context, _ *connect.Request[adminv1.GetSiteStatusRequest]) (*connect.Response[adminv1.GetSiteStatusResponse], error) {
+	return connect.NewResponse(GatherSiteStatus(ctx, *n.cluster, &n.cluster.GetTopology().Sites[n.siteIndex])), nil
+}
+
+// handlerTransport has the handler of each client address. A request for any other gets no answer.
+type handlerTransport struct {
+	handlers     map[string]http.Handler
+	requestCount atomic.Int64
+}
+
+func (h *handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	h.requestCount.Add(1)
+	handler, recorder := h.handlers[request.URL.Host], httptest.NewRecorder()
+	if handler == nil {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	handler.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+// buildFakeSites calls newService for each node. It returns nil for a silent one.
+func buildFakeSites(t *testing.T, cluster *Cluster, siteCount, nodeCount int,
+	newService func(siteIndex, index int, node fakeNode) adminv1.AdminServiceHandler) *handlerTransport {
+	transport := &handlerTransport{handlers: map[string]http.Handler{}}
+	*cluster = Cluster{Cluster: &config.Cluster{ID: "test"}, HTTPClient: &http.Client{Transport: transport}}
+	for siteIndex := range siteCount {
 		site := config.Site{Name: fmt.Sprint("s", siteIndex)}
 		for index := range nodeCount {
-			name, service := fmt.Sprintf("s%d-n%d", siteIndex, index), delegate
-			if index > 0 {
-				service = fakeNode{status: &adminv1.NodeStatus{Name: name, ClusterId: cluster.ID}}
+			name, port := fmt.Sprintf("s%d-n%d", siteIndex, index), siteIndex*nodeCount+index+1
+			member := config.Member{Name: name, PeerAddress: fmt.Sprint("127.0.0.1:", port), ClientAddress: fmt.Sprint("127.0.0.2:", port)}
+			if service := newService(siteIndex, index, fakeNode{status: &adminv1.NodeStatus{Name: name, ClusterId: cluster.ID}}); service != nil {
+				_, transport.handlers[member.ClientAddress] = adminv1.NewAdminServiceHandler(service)
 			}
-			_, handler := adminv1.NewAdminServiceHandler(service)
-			server := httptest.NewServer(handler)
-			t.Cleanup(server.Close)
-			site.Nodes = append(site.Nodes, config.Member{Name: name, PeerAddress: fmt.Sprint("127.0.0.1:", siteIndex*nodeCount+index+1), ClientAddress: server.Listener.Addr().String()})
+			site.Nodes = append(site.Nodes, member)
 		}
 		cluster.Sites = append(cluster.Sites, site)
 	}
 	if err := cluster.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	status := GatherClusterStatus(t.Context(), Cluster{Cluster: cluster, HTTPClient: plainHTTPClient})
-	if len(status.Nodes) != 3*nodeCount-2 || len(status.UnreachableNodes) != 2 || status.Counters.Commits != nodeCount {
-		t.Errorf("%d nodes, %d unreachable, %d from a delegate; expected %d, 2 and %d",
-			len(status.Nodes), len(status.UnreachableNodes), status.Counters.Commits, 3*nodeCount-2, nodeCount)
-	}
+	return transport
+}
+
+func TestGatherAsksTheNodesOfALargeSiteOnlyIfItsDelegateFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount = maxUndelegatedNodes + 1
+		var cluster Cluster
+		// The delegates are correct, on an older topology, and unavailable.
+		buildFakeSites(t, &cluster, 3, nodeCount, func(siteIndex, _ int, node fakeNode) adminv1.AdminServiceHandler {
+			return fakeDelegate{node, []int{nodeCount, nodeCount - 1, 0}[siteIndex]}
+		})
+		status := GatherClusterStatus(t.Context(), cluster)
+		if len(status.Nodes) != 3*nodeCount || len(status.UnreachableNodes) != 0 || status.Counters.Commits != nodeCount {
+			t.Errorf("%d nodes, %d unreachable, %d from a delegate; expected %d, 0 and %d",
+				len(status.Nodes), len(status.UnreachableNodes), status.Counters.Commits, 3*nodeCount, nodeCount)
+		}
+	})
+}
+
+// The first site is silent, the second has only its last node, and each other has lost its first machine.
+func TestSilentNodesDelayTheStatusOfALargeClusterByUnderTwoSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const siteCount, nodeCount = 40, 36
+		var cluster Cluster
+		transport := buildFakeSites(t, &cluster, siteCount, nodeCount, func(siteIndex, index int, node fakeNode) adminv1.AdminServiceHandler {
+			if siteIndex == 0 || siteIndex == 1 && index < nodeCount-1 || index < 3 {
+				return nil
+			}
+			return gatheringNode{node, &cluster, siteIndex}
+		})
+		start := time.Now()
+		status := GatherClusterStatus(t.Context(), cluster)
+		if duration, expected := time.Since(start), len(transport.handlers); duration >= 2*time.Second || len(status.Nodes) != expected {
+			t.Errorf("%d nodes have answered in %v, expected %d in under 2s", len(status.Nodes), duration, expected)
+		}
+		if count, limit := transport.requestCount.Load(), int64(siteCount*(nodeCount+3)+nodeCount); count > limit {
+			t.Errorf("requestCount = %d, expected at most %d", count, limit)
+		}
+	})
 }

@@ -499,11 +499,13 @@ func (x *ClusterStatus) GetGaps() []*Gap {
 }
 
 type UnreachableNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Url   string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	Error string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The node has missed this request, but no serving node has found it silent for 2.5 s.
+	IsLate        bool `protobuf:"varint,5,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,13 @@ func (x *UnreachableNode) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *UnreachableNode) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
 }
 
 // RecoveringReplica neither votes nor counts in a quorum yet.
@@ -2994,12 +3003,13 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fchanging_groups\x182 \x03(\v2 .fencetx.admin.v1.GroupPlacementR\x0echangingGroups\x12#\n" +
 	"\rdata_problems\x18< \x03(\tR\fdataProblems\x12'\n" +
 	"\x0frecovery_advice\x18P \x01(\tR\x0erecoveryAdvice\x12)\n" +
-	"\x04gaps\x18Z \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"a\n" +
+	"\x04gaps\x18Z \x03(\v2\x15.fencetx.admin.v1.GapR\x04gaps\"z\n" +
 	"\x0fUnreachableNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"^\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x17\n" +
+	"\ais_late\x18\x05 \x01(\bR\x06isLate\"^\n" +
 	"\x11RecoveringReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
