@@ -22,6 +22,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/network/peers"
 	"github.com/galloway-freight/fencetx/internal/network/relay"
+	"github.com/galloway-freight/fencetx/internal/network/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -58,6 +59,8 @@ type Config struct {
 	IsPortClosed func(peer ident.NodeID) bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
 	Send func(peer ident.NodeID, frame []byte)
+	// Disconnect, unless nil, closes the connection to peer. It is called only from Flush.
+	Disconnect func(peer ident.NodeID)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
 	GetQueuedBytes func(peer ident.NodeID) int
 	// GetBusyTime returns the total duration of the steps of the executor with the given index. It may be nil.
@@ -88,6 +91,8 @@ type Config struct {
 	// OnTopology, if not nil, receives each later version or directory that the node adopts, before a frame goes to a
 	// node that it adds. It is called under the mutex, from New, HandleFrame and Distribute.
 	OnTopology func(*topology.Topology)
+	// OnRelayPlan is relay.Config.OnPlan. It is called under the mutex.
+	OnRelayPlan func(*topology.Topology, siteplan.Plan)
 }
 
 // Engine is one node. Its methods may be called from any goroutine.

@@ -20,6 +20,8 @@ func (e *Engine) initRouter(config *Config) {
 		Counters:          &e.counters,
 		Transmit:          config.Send,
 		GetQueuedBytes:    config.GetQueuedBytes,
+		Disconnect:        config.Disconnect,
+		OnPlan:            config.OnRelayPlan,
 		Deliver:           e.deliverFrame,
 		IsDenylisted:      e.isDenylisted,
 		RevisesPlan:       !e.settings.IsPlacementFixed,

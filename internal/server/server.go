@@ -224,7 +224,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
 		Procedures: allProcedures, Indexes: policy.Indexes, ReplicatedPrefixes: policy.ReplicatedPrefixes,
 		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
-		IsPortClosed: s.transport.IsPortClosed,
+		IsPortClosed: s.transport.IsPortClosed, Disconnect: s.transport.Disconnect,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -31,7 +30,7 @@ const (
 	queueCheckInterval = 100 * time.Millisecond
 )
 
-// envelope is a frame on its path. Its receiver forwards it to via, or to destination if via is 0, so no cycle can form.
+// envelope is a frame on its path. Its receiver forwards it to via, or else to destination or its site, so no cycle can form.
 type envelope struct {
 	source, destination, via ident.NodeID
 	// isExpedited asks each hop to send its bundle early.
@@ -97,6 +96,9 @@ func (r *Router) runTimers(now time.Duration) {
 	if r.leafTicker.Fire(now, leafPeriod) {
 		r.adaptLeafIntervals()
 	}
+	if r.idleTicker.Fire(now, idlePeriod) {
+		r.closeIdleConnections()
+	}
 	if r.queueTicker.Fire(now, queueCheckInterval) {
 		r.measureQueues()
 		r.repeatWithdrawal()
@@ -112,7 +114,7 @@ func (r *Router) transmitBundle(n *neighbour, envelopes []byte, now time.Duratio
 	r.encodeStatus(&n.bundle, n, now, len(envelopes) > 0)
 	bundle := binary.LittleEndian.AppendUint32(n.bundle.Data, uint32(len(envelopes)))
 	bundle = binary.LittleEndian.AppendUint32(bundle, minMarker)
-	r.transmitData(n.id, bundle)
+	r.transmitData(n, bundle)
 	n.bundle.Data = bundle[:0]
 }
 
@@ -147,6 +149,7 @@ func VisitOwnFrames(sender ident.NodeID, data []byte, visit func(frame []byte)) 
 // Receive handles a frame or a bundle from the connection to peer. It passes parts of data to Config.Deliver.
 func (r *Router) Receive(peer ident.NodeID, data []byte) {
 	n := r.getNeighbour(peer)
+	n.isIdle = false
 	envelopes, status, isBundle := splitBundle(data)
 	if !isBundle {
 		n.detour.recordDirectFrame()
@@ -171,8 +174,8 @@ func (r *Router) Receive(peer ident.NodeID, data []byte) {
 }
 
 func (r *Router) forwardEnvelope(e envelope) {
-	next := cmp.Or(e.via, e.destination)
-	if !r.config.Topology.HasNode(next) || next == r.config.Self || r.isHopFull(next) {
+	next := r.selectNextHop(e)
+	if next == 0 || r.isHopFull(next) {
 		r.config.Counters.DroppedFrames++
 		return
 	}

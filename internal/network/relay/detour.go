@@ -75,7 +75,7 @@ func (r *Router) sendDirect(destination ident.NodeID, frame []byte) {
 		if n.isReserved {
 			r.queueEnvelope(destination, envelope{source: r.config.Self, destination: destination, frame: frame})
 		} else {
-			r.transmitData(destination, frame)
+			r.transmitData(n, frame)
 		}
 	case d.drainingSince != 0:
 		d.held = append(d.held, bytes.Clone(frame))
@@ -150,16 +150,28 @@ func getCandidateIndex(attemptIndex, count int) int {
 	return candidateCount + round%(count-candidateCount)
 }
 
-// listCandidates returns the connected nodes: the candidateCount with the shortest paths to peer, then those that
+// listCandidates returns the connected nodes that may dial peer or its site: the candidateCount with the shortest paths to peer, then those that
 // share a group with peer, and then the rest. Withdrawn nodes come last, and only if peer has no detour.
 func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidates []ident.NodeID) {
 	layout := r.config.Topology
 	if layout.GetNode(peer).IsRemoved || layout.GetNode(r.config.Self).IsRemoved {
 		return nil
 	}
+	ranks := map[ident.NodeID]int{}
+	for index := range layout.Groups {
+		if replicas := layout.Groups[index].Replicas; slices.Contains(replicas, peer) {
+			for _, node := range replicas {
+				ranks[node] = -1
+			}
+		}
+	}
+	canForward := func(via ident.NodeID) bool {
+		site := layout.GetNode(via).Site
+		return ranks[via] < 0 || !r.plan.HasPaths(site, layout.GetNode(peer).Site) || r.plan.IsForwarder(site, via)
+	}
 	var withdrawn []ident.NodeID
 	for _, n := range r.neighbours {
-		if n == nil || n.id == peer || !n.isConnected || n.detour.via != 0 || layout.GetNode(n.id).IsRemoved {
+		if n == nil || n.id == peer || !n.isConnected || n.detour.via != 0 || layout.GetNode(n.id).IsRemoved || !canForward(n.id) {
 			continue
 		}
 		switch {
@@ -175,14 +187,6 @@ func (r *Router) listCandidates(peer ident.NodeID, now time.Duration) (candidate
 		return layout.GetRoundTrip(r.site, site) + layout.GetRoundTrip(site, layout.GetNode(peer).Site)
 	}
 	slices.SortStableFunc(candidates, func(left, right ident.NodeID) int { return cmp.Compare(getRoundTrip(left), getRoundTrip(right)) })
-	ranks := map[ident.NodeID]int{}
-	for index := range layout.Groups {
-		if replicas := layout.Groups[index].Replicas; slices.Contains(replicas, peer) {
-			for _, node := range replicas {
-				ranks[node] = -1
-			}
-		}
-	}
 	slices.SortStableFunc(candidates[min(len(candidates), candidateCount):], func(left, right ident.NodeID) int { return ranks[left] - ranks[right] })
 	return append(candidates, withdrawn...)
 }

@@ -36,7 +36,7 @@ func TestDetourTriesOnlyNearestNodes(t *testing.T) {
 func TestWithdrawnNodeIsDetourOfLastResort(t *testing.T) {
 	n := newNetwork(t)
 	n.routers[5-1].WithdrawRelay()
-	n.isDropped = func(p packet) bool { return p.from != 5 && p.to != 5 }
+	n.isDropped = func(p packet) bool { return !isolateNodes(5, 11)(p) }
 	n.runFor(time.Second)
-	n.requirePath(t, 2*time.Second, 5, replicaPeerID)
+	n.requirePath(t, 2*time.Second, 5, 11, replicaPeerID)
 }

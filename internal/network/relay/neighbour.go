@@ -14,11 +14,12 @@ const withdrawalLifetime = 2 * time.Second
 
 // neighbour is the state of one direct connection, and of the frames whose destination is id. Its times are local.
 type neighbour struct {
-	id          ident.NodeID
-	isConnected bool
-	// isProbed reports an element of Router.localRelays or Router.partners, whose delay probe measures.
-	isProbed bool
-	probe    hopProbe
+	id ident.NodeID
+	// isIdle reports that the connection has carried no data since the last closeIdleConnections.
+	isConnected, isIdle bool
+	// isProbed reports the first hop of a path, whose delay probe measures. With isStandby it has only standby paths.
+	isProbed, isStandby bool
+	probe               hopProbe
 	// isCandidate reports an element of Router.candidates, which is probed too.
 	isCandidate bool
 	load        loadMeter
@@ -64,7 +65,10 @@ func (r *Router) scheduleBundle(n *neighbour) {
 }
 
 // HandleLinkUp reports a new connection to peer.
-func (r *Router) HandleLinkUp(peer ident.NodeID) { r.getNeighbour(peer).isConnected = true }
+func (r *Router) HandleLinkUp(peer ident.NodeID) {
+	n := r.getNeighbour(peer)
+	n.isConnected, n.isIdle = true, false
+}
 
 // HandleLinkDown reports that the connection to peer broke or could not be made.
 func (r *Router) HandleLinkDown(peer ident.NodeID) {

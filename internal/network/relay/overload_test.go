@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,12 +11,16 @@ import (
 
 // delayInput makes nodes receive each packet after delay, as if they were overloaded.
 func (n *network) delayInput(delay time.Duration, nodes ...ident.NodeID) {
+	n.delayPackets(delay, func(p packet) bool { return slices.Contains(nodes, p.to) })
+}
+
+func (n *network) delayPackets(delay time.Duration, isDelayed func(packet) bool) {
 	sendTimes := map[*byte]time.Duration{}
 	n.isHeld = func(p packet) bool {
 		if _, isKnown := sendTimes[&p.data[0]]; !isKnown {
 			sendTimes[&p.data[0]] = n.now
 		}
-		return slices.Contains(nodes, p.to) && n.now < sendTimes[&p.data[0]]+delay
+		return isDelayed(p) && n.now < sendTimes[&p.data[0]]+delay
 	}
 }
 
@@ -52,11 +57,12 @@ func TestLateRelayGetsEveryBundle(t *testing.T) {
 	}
 }
 
-func TestLatePathsOpenDirectConnection(t *testing.T) {
+func TestLatePathsRepeatFrames(t *testing.T) {
+	const duration = 4 * time.Second
 	n := newLateRelayNetwork(t)
-	n.runTraffic(destinationID, 4*time.Second)
-	if count := n.countSent(sourceID, destinationID); count > 0 {
-		t.Errorf("the source has sent %d packets directly, expected none", count)
+	n.runTraffic(destinationID, duration)
+	if count, expected := n.countCopies("frame"), int(duration/bundleInterval); count > expected {
+		t.Errorf("the source has sent %d copies of %d frames, expected no repeat", count, expected)
 	}
 }
 
@@ -76,18 +82,25 @@ func TestLatePeerGetsEveryProbe(t *testing.T) {
 	}
 }
 
-func TestTimeoutsOpenUnboundedConnections(t *testing.T) {
-	n := newNetwork(t, 6, 30)
-	destinations := slices.DeleteFunc(slices.Clone(n.routers[0].config.Topology.Sites[1].Nodes), func(id ident.NodeID) bool {
-		return len(n.routers[id-1].partners) > 0 || n.routers[sourceID-1].IsDirect(id)
-	})
-	n.isDropped = func(p packet) bool { return slices.Contains(destinations, p.to) && p.from != sourceID }
-	for _, destination := range destinations {
-		n.routers[sourceID-1].Send(destination, []byte("frame"))
+func TestTimeoutsMultiplyFrames(t *testing.T) {
+	const frameCount = 100
+	n := newNetwork(t)
+	n.isHeld, n.sent = isolateNodes(destinationID), nil
+	for range frameCount {
+		n.routers[sourceID-1].Send(destinationID, []byte("frame"))
 	}
 	n.runFor(4 * acknowledgementTimeout)
-	connected := slices.DeleteFunc(destinations, func(id ident.NodeID) bool { return n.countSent(sourceID, id) == 0 })
-	if len(connected) != maxDirectRoutes {
-		t.Errorf("the source has connected to %d destinations, expected %d", len(connected), maxDirectRoutes)
+	if count := n.countCopies("frame"); count > frameCount+4 {
+		t.Errorf("the source has sent %d copies of %d frames to a paused node, expected one more for each of 4 timeouts", count, frameCount)
 	}
+}
+
+// countCopies returns how often the source has sent frame.
+func (n *network) countCopies(frame string) (count int) {
+	for _, p := range n.sent {
+		if p.from == sourceID {
+			count += bytes.Count(p.data, []byte(frame))
+		}
+	}
+	return count
 }

@@ -193,11 +193,11 @@ func (r *Router) observeNode(id ident.NodeID, now time.Duration) siteplan.Observ
 func (r *Router) isRelayAvoided(egress ident.NodeID) bool {
 	siteCount, avoidingCount := 0, 0
 	for _, s := range r.selectors {
-		if s == nil || s.silentSince != 0 || !slices.ContainsFunc(s.paths, func(path pathState) bool { return path.Egress == egress }) {
+		if s == nil || s.silentSince != 0 || !slices.ContainsFunc(s.getRegularPaths(), func(path pathState) bool { return path.Egress == egress }) {
 			continue
 		}
 		siteCount++
-		if !slices.ContainsFunc(s.paths, func(path pathState) bool { return path.Egress == egress && path.isFast() }) {
+		if !slices.ContainsFunc(s.getRegularPaths(), func(path pathState) bool { return path.Egress == egress && path.isFast() }) {
 			avoidingCount++
 		}
 	}

@@ -111,14 +111,14 @@ func TestRelayWithoutLinksToOtherSitesIsReplaced(t *testing.T) {
 
 func TestSecondPlannerReplacesAllRelays(t *testing.T) {
 	n := newPlannedNetwork(t)
-	n.idleCores[10], n.idleCores[11], n.idleCores[12] = 0.9, 0.8, 0.7
-	n.isDropped = isolateNodes(sourceID, 7, 8, 9)
+	n.idleCores[5], n.idleCores[6], n.idleCores[12] = 0.9, 0.8, 0.7
+	n.isDropped = isolateNodes(sourceID, 7, 8, 9, 10, 11)
 	n.runFor(20 * time.Second)
-	n.requireRelays(t, 10, 11, 12)
-	// A restarted node knows only the dead relays.
+	n.requireRelays(t, 5, 6, 12)
+	// A restarted node knows only the dead relays and the dead standbys, 10 and 11.
 	n.restartRouter(2)
 	n.runFor(5 * time.Second)
-	n.requireRelays(t, 10, 11, 12)
+	n.requireRelays(t, 5, 6, 12)
 }
 
 func TestIsolatedPlannerChangesNothing(t *testing.T) {

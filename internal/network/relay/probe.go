@@ -13,6 +13,8 @@ const (
 	// A hop is probed every loadedProbeInterval while it carries frames or is late with a reply, and otherwise every
 	// standbyProbeInterval, because some networks delay the packets to an idle peer.
 	loadedProbeInterval, standbyProbeInterval = 40 * time.Millisecond, 500 * time.Millisecond
+	// unusedStandbyInterval replaces standbyProbeInterval for a standby that has answered, because all nodes of its site probe it.
+	unusedStandbyInterval = 2 * time.Second
 	// delaySampleCount is the number of round trips from which a hop's delay is estimated.
 	delaySampleCount = 8
 	// silentDelay is the delay of a hop that does not work. It exceeds every other delay, and sums of it do not overflow.
@@ -34,7 +36,11 @@ type hopProbe struct {
 	lateness, baseRoundTrip time.Duration
 }
 
-func (p *hopProbe) isDue(now time.Duration, hasFrames bool) bool {
+func (n *neighbour) isProbeDue(now time.Duration, hasFrames bool) bool {
+	p := &n.probe
+	if n.isStandby && !n.isCandidate && !hasFrames && p.isAnswered {
+		return now-p.sentAt >= unusedStandbyInterval
+	}
 	waitTime := now - cmp.Or(p.awaitedSince, now)
 	if hasFrames || waitTime > p.roundTrip+loadedProbeInterval && waitTime < standbyProbeInterval {
 		return now-p.sentAt >= loadedProbeInterval
@@ -85,7 +91,7 @@ func (n *neighbour) getDelay(now time.Duration) time.Duration {
 
 func (r *Router) scheduleProbes(neighbours []*neighbour, now time.Duration) {
 	for _, n := range neighbours {
-		if n.probe.isDue(now, false) {
+		if n.isProbeDue(now, false) {
 			r.scheduleBundle(n)
 		}
 	}
@@ -98,7 +104,7 @@ func (r *Router) encodeStatus(w *wire.Writer, n *neighbour, now time.Duration, h
 	w.PutBool(r.isWithdrawn)
 	putMilliseconds(w, r.getRequestedInterval(n))
 	var probedAt time.Duration
-	if (n.isProbed || n.isCandidate) && n.probe.isDue(now, hasFrames) {
+	if (n.isProbed || n.isCandidate) && n.isProbeDue(now, hasFrames) {
 		probedAt = n.probe.recordProbe(now)
 	}
 	w.PutUint(uint64(probedAt))
@@ -113,9 +119,11 @@ func (r *Router) encodeStatus(w *wire.Writer, n *neighbour, now time.Duration, h
 		return
 	}
 	r.encodeLoad(w, n)
-	for _, partner := range r.partners {
-		w.PutUint32(uint32(partner.id))
-		putMilliseconds(w, partner.getDelay(now))
+	for _, partners := range [...][]*neighbour{r.partners, r.standbyPartners} {
+		for _, partner := range partners {
+			w.PutUint32(uint32(partner.id))
+			putMilliseconds(w, partner.getDelay(now))
+		}
 	}
 }
 

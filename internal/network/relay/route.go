@@ -13,9 +13,6 @@ const (
 	// A destination with more than maxRepeatedBytes in flight changes its path only after a timeout. A large transfer makes
 	// every path look slow or silent, and a repeat of its frames would lengthen the queue.
 	maxRepeatedBytes = 32 << 10
-	// maxDirectRoutes bounds the destinations that timeouts have moved to direct connections. Many timeouts at once mean
-	// an overload, which each further connection increases.
-	maxDirectRoutes = 8
 )
 
 // route is the exception of one destination from the path to its site. No relay reports a failure of the last hop, so
@@ -43,48 +40,38 @@ func (r *Router) getPath(destination ident.NodeID) siteplan.Path {
 func (r *Router) estimateRoundTrip(destination ident.NodeID) time.Duration {
 	configured := r.getRoundTrip(destination)
 	s := r.selectors[r.config.Topology.GetNode(destination).Site]
-	if s == nil || s.paths[s.selectedIndex].isSilent() {
+	if s == nil {
 		return configured
 	}
 	// The delay omits the longer bundle intervals of a late path, which add up to as much again.
-	return configured + 2*max(s.paths[s.selectedIndex].delay-configured, 0)
+	return configured + 2*max(s.lastDelay-configured, 0)
 }
 
 // selectNextPath moves the frames for destination, which has not acknowledged one in time, to another path.
-func (r *Router) selectNextPath(destination ident.NodeID) (hasChanged bool) {
+func (r *Router) selectNextPath(destination ident.NodeID) {
 	if r.IsDirect(destination) {
-		return false
+		return
 	}
 	s, route := r.selectors[r.config.Topology.GetNode(destination).Site], &r.getNeighbour(destination).route
 	previous := r.getPath(destination)
 	next := s.getNextPath(previous)
-	if next == directPath && !s.isBypassed && r.countDirectRoutes() >= maxDirectRoutes {
-		next = s.getPath()
-	}
 	if next == previous {
-		return false
+		return
 	}
 	if !route.isSet {
 		route.penalty.start(r.config.GetElapsed())
 	}
+	// The exception outlasts the next timeout, so that the frames try every path.
+	route.penalty.until = max(route.penalty.until, r.config.GetElapsed()+minPenalty/2+r.estimateRoundTrip(destination))
 	route.path, route.isSet = next, next != s.getPath()
 	s.hasRoutes = s.hasRoutes || route.isSet
-	return true
-}
-
-func (r *Router) countDirectRoutes() (count int) {
-	for _, n := range r.neighbours {
-		if n != nil && n.route.isSet && n.route.path == directPath {
-			count++
-		}
-	}
-	return count
 }
 
 // selectPaths probes the first hops, and moves the frames for each site to its best path.
 func (r *Router) selectPaths(now time.Duration) {
 	r.scheduleProbes(r.localRelays, now)
 	r.scheduleProbes(r.partners, now)
+	r.scheduleProbes(r.standbyPartners, now)
 	r.scheduleProbes(r.candidates, now)
 	for site, s := range r.selectors {
 		if s == nil {

@@ -2,8 +2,10 @@
 // socket writes do not grow with the cluster (journal/source-selected-paths.md).
 //
 // Invariant: a frame reaches its destination unchanged or not at all. Its source selects the whole path, and a relay
-// neither reads, holds, repeats nor reroutes it. A change of path can lose or reorder frames, which package retransmit
+// neither reads, holds nor repeats it. A change of path can lose or reorder frames, which package retransmit
 // repairs from end to end. Frames between nodes for which IsDirect holds take the direct connection unless it is cut.
+//
+// Invariant: a node dials only the peers for which mayDial holds. A timeout changes a path, and never adds such a peer.
 package relay
 
 import (
@@ -43,6 +45,10 @@ type Config struct {
 	Counters   *protocol.Counters
 	// Transmit sends data, which it copies, on the connection to peer. Only Send and Flush call it.
 	Transmit func(peer ident.NodeID, data []byte)
+	// Disconnect closes the connection to peer. Only Flush calls it. It may be nil.
+	Disconnect func(peer ident.NodeID)
+	// OnPlan, unless nil, receives each plan that the node adopts, with its topology.
+	OnPlan func(*topology.Topology, siteplan.Plan)
 	// Deliver receives each frame for this node. source need not be a node of Topology.
 	Deliver func(source ident.NodeID, frame []byte)
 	// IsDenylisted reports that peer may send no other node's frames. It may be nil.
@@ -62,8 +68,9 @@ type Router struct {
 	streams      *retransmit.Set
 	// selectors is indexed by site, and nil for a site whose nodes this one reaches directly.
 	selectors []*selector
-	// localRelays has the other relays of this site, and partners the relays to which this one forwards its site's frames.
-	localRelays, partners []*neighbour
+	// localRelays has the other relays and standbys of this site, and partners the relays to which this one forwards its site's
+	// frames. standbyPartners has the far ends of the standby paths through this node.
+	localRelays, partners, standbyPartners []*neighbour
 	// leaves has, at a relay, the nodes of its site that neither coordinate nor relay.
 	leaves []*neighbour
 
@@ -77,8 +84,8 @@ type Router struct {
 	candidates                 []*neighbour
 	planTicker, greetingTicker timer.Ticker
 
-	pathTicker, selectionTicker, queueTicker, leafTicker timer.Ticker
-	isWithdrawn                                          bool
+	pathTicker, selectionTicker, queueTicker, leafTicker, idleTicker timer.Ticker
+	isWithdrawn                                                      bool
 	// forwardedUntil is pathTimeout after the last frame or reply to a path probe that this node has forwarded.
 	forwardedUntil time.Duration
 	// expeditedPacer counts the bundles that left early.
@@ -127,17 +134,20 @@ func (r *Router) updateDirectPeers() {
 	for _, n := range r.partners {
 		r.isDirectPeer[n.id], n.keepsStream = true, r.streams.GetRetainedBytes(n.id) > 0
 	}
+	if r.config.OnPlan != nil {
+		r.config.OnPlan(layout, r.plan)
+	}
 }
 
 // adoptPlan keeps the state of each path and hop that stays.
 func (r *Router) adoptPlan() {
 	layout, self := r.config.Topology, r.config.Self
-	plan, previous := r.basePlan.ApplyRevisions(layout, &r.revisions), slices.Concat(r.localRelays, r.partners, r.leaves)
+	plan, previous := r.basePlan.ApplyRevisions(layout, &r.revisions), slices.Concat(r.localRelays, r.partners, r.standbyPartners, r.leaves)
 	r.plan, r.adoptedDigest = plan, r.revisions.GetDigest()
 	for _, n := range previous {
-		n.isProbed = false
+		n.isProbed, n.isStandby = false, false
 	}
-	r.localRelays, r.partners, r.leaves = nil, nil, nil
+	r.localRelays, r.partners, r.standbyPartners, r.leaves = nil, nil, nil, nil
 	r.selectors = container.Extend(r.selectors, len(layout.Sites))
 	for site := range layout.Sites {
 		paths := plan.ListPaths(r.site, site)
@@ -148,15 +158,16 @@ func (r *Router) adoptPlan() {
 		if r.selectors[site] == nil {
 			r.selectors[site] = &selector{hasRoutes: true}
 		}
-		nodeCount := max(len(layout.Sites[site].Nodes), len(layout.Sites[r.site].Nodes))
-		r.selectors[site].setPaths(r.config.GetElapsed(), paths, nodeCount)
-		for _, path := range paths {
-			if path.Egress == self {
-				r.partners = r.addProbedNeighbour(r.partners, path.Ingress)
-			} else {
-				r.localRelays = r.addProbedNeighbour(r.localRelays, path.Egress)
-			}
-		}
+		standbyPaths := plan.ListStandbyPaths(r.site, site)
+		r.selectors[site].setPaths(r.config.GetElapsed(), paths, standbyPaths)
+		r.partners = r.addFirstHops(r.partners, paths)
+		r.standbyPartners = r.addFirstHops(r.standbyPartners, standbyPaths)
+	}
+	for _, n := range r.localRelays {
+		n.isStandby = !slices.Contains(plan.GetRelays(r.site), n.id)
+	}
+	for _, n := range r.standbyPartners {
+		n.isStandby = true
 	}
 	if len(r.partners) > 0 {
 		r.leaves = r.listLeaves(plan)
@@ -169,6 +180,18 @@ func (r *Router) adoptPlan() {
 			n.probe = hopProbe{}
 		}
 	}
+}
+
+// addFirstHops probes the first hop of each path. It appends one to partners if this node is the path's egress.
+func (r *Router) addFirstHops(partners []*neighbour, paths []siteplan.Path) []*neighbour {
+	for _, path := range paths {
+		if path.Egress == r.config.Self {
+			partners = r.addProbedNeighbour(partners, path.Ingress)
+		} else {
+			r.localRelays = r.addProbedNeighbour(r.localRelays, path.Egress)
+		}
+	}
+	return partners
 }
 
 func (r *Router) addProbedNeighbour(list []*neighbour, id ident.NodeID) []*neighbour {
@@ -268,11 +291,6 @@ func (r *Router) GetQueuedBytes(destination ident.NodeID) int {
 func (r *Router) WithdrawRelay() (isRelay bool) {
 	r.isWithdrawn = len(r.partners) > 0 || r.config.GetElapsed() < r.forwardedUntil
 	return r.isWithdrawn
-}
-
-func (r *Router) transmitData(peer ident.NodeID, data []byte) {
-	r.config.Counters.SocketFrames++
-	r.config.Transmit(peer, data)
 }
 
 func (r *Router) isDenylisted(peer ident.NodeID) bool {

@@ -196,6 +196,7 @@ func TestDenylistedNodeSendsOnlyItsOwnFrames(t *testing.T) {
 	n := newNetwork(t)
 	receiver, sender := n.routers[destinationID-1], n.routers[sourceID-1]
 	receiver.config.IsDenylisted = func(peer ident.NodeID) bool { return peer == sourceID }
+	sender.HandleLinkUp(destinationID)
 	for _, source := range []ident.NodeID{replicaPeerID, sourceID} {
 		sender.queueEnvelope(destinationID, envelope{source: source, destination: destinationID, frame: []byte("frame")})
 	}

@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// A source leaves a path that has been slowMargin slower than another for slowTimeout.
+	// A source leaves a path that has been slowMargin slower than another for slowTimeout. Long delays vary more, so the margin is
+	// at least a quarter of the lowest one.
 	slowMargin, slowTimeout = 25 * time.Millisecond, 100 * time.Millisecond
 	// It returns after minPenalty, which doubles up to maxPenalty while the path fails again within maxPenalty.
 	minPenalty, maxPenalty = 2 * time.Second, 32 * time.Second
 	// retirementTimeout covers the spread of a new plan, and the connections of its paths.
 	retirementTimeout = 2 * time.Second
-	// Frames take direct connections once every path has been silent for minBypassDelay, and bypassDelayPerNode for each
-	// node of the larger site. Large sites wait longer, because their direct connections are so many.
-	minBypassDelay, bypassDelayPerNode = 500 * time.Millisecond, 50 * time.Millisecond
+	// Frames take a standby path once all others have been silent for standbyDelay. A standby usually leads a shard too.
+	standbyDelay = 200 * time.Millisecond
 )
 
 // directPath has no relay.
@@ -53,11 +53,13 @@ func (p *pathState) isFast() bool { return !p.isSilent() && p.slowSince == 0 }
 
 // selector selects this node's path to one site.
 type selector struct {
-	paths         []pathState
-	selectedIndex int
-	// silentSince, unless 0, is the local time from which every path has been silent.
-	silentSince, bypassDelay time.Duration
-	isBypassed               bool
+	// paths has regularCount paths between relays, and then the standby paths.
+	paths                       []pathState
+	regularCount, selectedIndex int
+	// silentSince, unless 0, is the local time from which every regular path has been silent.
+	silentSince time.Duration
+	// lastDelay is that of the last selected path that was not silent.
+	lastDelay time.Duration
 	// retired, unless it is directPath, is the selected path of an earlier plan. Frames stay on it until one of paths works,
 	// or until the local time retiredUntil.
 	retired      siteplan.Path
@@ -66,9 +68,9 @@ type selector struct {
 	hasRoutes bool
 }
 
-// setPaths replaces the paths to a site. nodeCount is the size of the larger of the two sites.
-func (s *selector) setPaths(now time.Duration, paths []siteplan.Path, nodeCount int) {
-	s.bypassDelay = minBypassDelay + bypassDelayPerNode*time.Duration(nodeCount)
+// setPaths replaces the paths to a site.
+func (s *selector) setPaths(now time.Duration, regularPaths, standbyPaths []siteplan.Path) {
+	paths := slices.Concat(regularPaths, standbyPaths)
 	var selected siteplan.Path
 	if len(s.paths) > 0 {
 		selected = cmp.Or(s.retired, s.paths[s.selectedIndex].Path)
@@ -80,7 +82,7 @@ func (s *selector) setPaths(now time.Duration, paths []siteplan.Path, nodeCount 
 			states[index] = s.paths[previousIndex]
 		}
 	}
-	s.paths, s.hasRoutes = states, true
+	s.paths, s.regularCount, s.hasRoutes = states, len(regularPaths), true
 	switch index := s.findPath(selected); {
 	case index >= 0:
 		s.selectedIndex, s.retired = index, directPath
@@ -90,6 +92,8 @@ func (s *selector) setPaths(now time.Duration, paths []siteplan.Path, nodeCount 
 		s.selectedIndex = 0
 	}
 }
+
+func (s *selector) getRegularPaths() []pathState { return s.paths[:s.regularCount] }
 
 func (s *selector) findPath(path siteplan.Path) int {
 	return slices.IndexFunc(s.paths, func(state pathState) bool { return state.Path == path })
@@ -101,39 +105,36 @@ func (s *selector) recordReport(egress, ingress ident.NodeID, delay time.Duratio
 	}
 }
 
-// isUsable holds for a path that is not silent, and for directPath.
+// isUsable holds for a path that is not silent.
 func (s *selector) isUsable(path siteplan.Path) bool {
 	index := s.findPath(path)
-	return path == directPath || index >= 0 && !s.paths[index].isSilent()
+	return index >= 0 && !s.paths[index].isSilent()
 }
 
 func (s *selector) getPath() siteplan.Path {
-	if s.isBypassed {
-		return directPath
-	}
 	return cmp.Or(s.retired, s.paths[s.selectedIndex].Path)
 }
 
 // selectPath requires the current delay of each path. It prefers the first fast path without a penalty, so that
 // the load stays spread over the relays.
 func (s *selector) selectPath(now time.Duration) {
-	lowestDelay := silentDelay
-	for index := range s.paths {
-		lowestDelay = min(lowestDelay, s.paths[index].delay)
-	}
+	eligible := s.getRegularPaths()
+	lowestDelay := getLowestDelay(eligible)
 	if s.retired != directPath && lowestDelay == silentDelay && now < s.retiredUntil {
 		return
 	}
-	if s.retired = directPath; lowestDelay == silentDelay {
-		s.silentSince = cmp.Or(s.silentSince, now)
-		s.isBypassed = now-s.silentSince >= s.bypassDelay
+	if s.retired = directPath; lowestDelay < silentDelay {
+		s.silentSince = 0
+	} else if s.silentSince = cmp.Or(s.silentSince, now); now-s.silentSince >= standbyDelay {
+		eligible, lowestDelay = s.paths, getLowestDelay(s.paths)
+	}
+	if lowestDelay == silentDelay {
 		return
 	}
-	s.silentSince, s.isBypassed = 0, false
 	for index := range s.paths {
 		path := &s.paths[index]
 		path.hasWorked = path.hasWorked || !path.isSilent()
-		if path.delay < lowestDelay+slowMargin {
+		if path.delay < lowestDelay+max(slowMargin, lowestDelay/4) {
 			path.slowSince = 0
 		} else {
 			path.slowSince = cmp.Or(path.slowSince, now)
@@ -141,29 +142,35 @@ func (s *selector) selectPath(now time.Duration) {
 	}
 	current := &s.paths[s.selectedIndex]
 	hasFailed := current.isSilent() || current.slowSince != 0 && now-current.slowSince >= slowTimeout
-	next := slices.IndexFunc(s.paths, func(path pathState) bool { return path.isFast() && now >= path.penalty.until })
+	next := slices.IndexFunc(eligible, func(path pathState) bool { return path.isFast() && now >= path.penalty.until })
 	if hasFailed && current.hasWorked {
 		current.penalty.start(now)
 	}
 	switch {
 	case hasFailed && next < 0:
-		s.selectedIndex = slices.IndexFunc(s.paths, func(path pathState) bool { return path.delay == lowestDelay })
+		s.selectedIndex = slices.IndexFunc(eligible, func(path pathState) bool { return path.delay == lowestDelay })
 	case hasFailed, next >= 0 && next < s.selectedIndex:
 		s.selectedIndex = next
 	}
+	s.lastDelay = s.paths[s.selectedIndex].delay
 }
 
-// getNextPath returns the path after previous that is not silent. The direct connection follows the last one, because a
+func getLowestDelay(paths []pathState) time.Duration {
+	lowestDelay := silentDelay
+	for index := range paths {
+		lowestDelay = min(lowestDelay, paths[index].delay)
+	}
+	return lowestDelay
+}
+
+// getNextPath returns the path after previous that is not silent. The standby paths follow all regular ones, because a
 // destination may have lost all relays of its site. If previous is silent, the destination is not at fault.
 func (s *selector) getNextPath(previous siteplan.Path) siteplan.Path {
-	if previous == directPath || !s.isUsable(previous) {
+	if !s.isUsable(previous) {
 		return s.getPath()
 	}
-	count := len(s.paths)
-	for index := (s.findPath(previous) + 1) % count; index != s.selectedIndex; index = (index + 1) % count {
-		if !s.paths[index].isSilent() {
-			return s.paths[index].Path
-		}
-	}
-	return directPath
+	first := min(s.selectedIndex, s.regularCount)
+	cycle := slices.Concat(s.paths[first:s.regularCount], s.paths[:first], s.paths[s.regularCount:])
+	cycle = slices.DeleteFunc(cycle, func(path pathState) bool { return path.isSilent() })
+	return cycle[(slices.IndexFunc(cycle, func(path pathState) bool { return path.Path == previous })+1)%len(cycle)].Path
 }

@@ -98,23 +98,50 @@ func TestFailedRelaysIsolateSite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			n.isDropped = isDropped
-			n.requirePath(t, 1700*time.Millisecond, destinationID)
+			n.requirePath(t, 1700*time.Millisecond, 3, 9, destinationID)
 			n.isDropped = isolateNodes()
 			n.requirePath(t, 2*minPenalty, 5, 11, destinationID)
 		})
 	}
 }
 
-func TestShortStallOfAllRelaysOpensNoConnection(t *testing.T) {
-	n := newNetwork(t)
-	n.isHeld = isolateNodes(4, 5, 6)
-	n.isDropped = func(p packet) bool {
-		if p.from == sourceID && p.to == destinationID {
-			t.Fatalf("node %d sent directly to node %d at %v", p.from, p.to, n.now)
-		}
-		return false
+func TestFailedRelaysAndStandbyLoseNoFrame(t *testing.T) {
+	for _, standby := range []ident.NodeID{2, 3, 8, 9} {
+		n := newNetwork(t)
+		n.runFor(unusedStandbyInterval)
+		n.isDropped = isolateNodes(10, 11, 12, standby)
+		n.requireDelivery(t, 300)
 	}
-	n.runTraffic(destinationID, 2*acknowledgementTimeout+bundleInterval)
+}
+
+func TestShortStallOfAllRelaysLoadsNoStandby(t *testing.T) {
+	n := newNetwork(t)
+	n.isHeld, n.sent = isolateNodes(4, 5, 6), nil
+	n.runTraffic(destinationID, standbyDelay)
+	if count := n.countSent(sourceID, 2, 3, destinationID); count > 2 {
+		t.Errorf("the source has sent %d packets to the standbys and the destination, expected at most 2 probes", count)
+	}
+}
+
+// The configured round trip is 0, and only the links between the sites are slow.
+func TestDistantSiteLosesFrames(t *testing.T) {
+	for _, roundTrip := range []time.Duration{180 * time.Millisecond, 400 * time.Millisecond} {
+		n := newNetwork(t)
+		n.delayPackets(roundTrip/2, func(p packet) bool { return (p.from-1)/6 != (p.to-1)/6 })
+		n.runFor(10 * time.Second)
+		n.pathChangeCount = 0
+		for range 10 {
+			n.requireDelivery(t, 1)
+		}
+		if n.pathChangeCount > 0 {
+			t.Errorf("a round trip of %v has caused %d changes of path, expected 0", roundTrip, n.pathChangeCount)
+		}
+		n.isDropped, n.delivered = func(p packet) bool { return p.from >= 10 && p.from <= 12 && p.to == destinationID }, nil
+		n.routers[sourceID-1].Send(destinationID, []byte("frame"))
+		if n.runFor(5 * time.Second); len(n.delivered) != 1 {
+			t.Errorf("with a round trip of %v, the frame has not reached the standby path", roundTrip)
+		}
+	}
 }
 
 func TestRestartedRelayUsesCutLink(t *testing.T) {

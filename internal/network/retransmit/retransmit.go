@@ -3,7 +3,7 @@
 //
 // Invariant: it delivers only unchanged frames, trailers included. Package link above it therefore sees nothing but a
 // network that delays, repeats or loses frames, and all its fences hold. Between two processes that keep running, frames
-// arrive once and in order, and one is missing only if it stayed unacknowledged for maxRetention or exceeded maxRetainedBytes.
+// arrive once and in order, and one is missing only if it stayed unacknowledged for its retention or exceeded maxRetainedBytes.
 package retransmit
 
 import (
@@ -21,8 +21,10 @@ const (
 	acknowledgementDelay = 150 * time.Millisecond
 	// A stream times out once no frame has been acknowledged for its round trip and timeoutMargin.
 	timeoutMargin = 320 * time.Millisecond
-	// maxRetention lets a frame try three paths and the direct connection.
-	maxRetention = 1500 * time.Millisecond
+	// maxRetention lets a frame try three paths and a standby path with round trips of up to nearRoundTrip. For a more distant
+	// peer it grows by the excess for each of those attempts, up to maxDistantRetention.
+	maxRetention, maxDistantRetention = 1500 * time.Millisecond, 5 * time.Second
+	nearRoundTrip, attemptCount       = 80 * time.Millisecond, 5
 	// maxRetainedBytes bounds the frames of all streams.
 	maxRetainedBytes = 64 << 20
 	// checkInterval separates the checks of the streams' timers.
@@ -39,8 +41,8 @@ type Config struct {
 	GetRoundTrip func(peer ident.NodeID) time.Duration
 	// Transmit sends a segment, which it copies. Only Send, Flush and HandlePathChange call it.
 	Transmit func(peer ident.NodeID, segment []byte)
-	// SelectNextPath reports a timeout, and returns whether later segments to peer take another path.
-	SelectNextPath func(peer ident.NodeID) (hasChanged bool)
+	// SelectNextPath reports a timeout. Later segments to peer may take another path.
+	SelectNextPath func(peer ident.NodeID)
 }
 
 type retainedFrame struct {
@@ -58,6 +60,8 @@ type stream struct {
 	// waitingSince is the time of the last progress, repeat or first retained frame.
 	waitingSince time.Duration
 	needsRepeat  bool
+	// lastRepeated is the sequence number of the last frame that HandlePathChange has repeated.
+	lastRepeated uint64
 
 	// delivered is the sequence number of the last frame that the process peerProcess need not repeat.
 	peerProcess         uint32
@@ -103,8 +107,21 @@ func (s *Set) Send(peer ident.NodeID, frame []byte) {
 	s.retainedBytes += len(frame)
 	st.retainedBytes += len(frame)
 	s.transmitSegment(st, header{sequence: st.oldestRetained + uint64(st.retained.GetLength()-1)}, frame)
-	for s.retainedBytes > maxRetainedBytes && st.retained.GetLength() > 0 {
-		s.releaseOldest(st)
+	if s.retainedBytes > maxRetainedBytes {
+		s.trimLargestStreams()
+	}
+}
+
+// trimLargestStreams keeps one stalled peer from taking the retransmission of all others.
+func (s *Set) trimLargestStreams() {
+	for s.retainedBytes > maxRetainedBytes {
+		var largest *stream
+		for st := range s.active.Iterate() {
+			if largest == nil || st.retainedBytes > largest.retainedBytes {
+				largest = st
+			}
+		}
+		s.releaseOldest(largest)
 	}
 }
 
@@ -145,9 +162,15 @@ func (s *Set) repeatFrames(st *stream) {
 	s.transmitFrames(st, 0)
 }
 
-// HandlePathChange repeats the unacknowledged frames for peer, because later ones may overtake them.
+// HandlePathChange repeats the unacknowledged frames for peer, because later ones may overtake them. It repeats each
+// frame only once, because overloaded paths change often.
 func (s *Set) HandlePathChange(peer ident.NodeID) {
-	if st := s.streams[peer]; st != nil {
+	switch st := s.streams[peer]; {
+	case st == nil || st.retained.GetLength() == 0:
+	case st.oldestRetained <= st.lastRepeated:
+		s.repeatLastFrame(st)
+	default:
+		st.lastRepeated = st.oldestRetained + uint64(st.retained.GetLength()-1)
 		s.repeatFrames(st)
 	}
 }
@@ -197,14 +220,15 @@ func (s *Set) Flush() {
 		return
 	}
 	for st := range s.active.Iterate() {
-		for st.retained.GetLength() > 0 && now-st.retained.Get(0).sentAt >= maxRetention {
+		for st.retained.GetLength() > 0 && s.hasExpired(st, now-st.retained.Get(0).sentAt) {
 			s.releaseOldest(st)
 		}
 		if st.needsRepeat {
 			s.repeatFrames(st)
 		}
 		if s.hasTimedOut(st, now) {
-			s.handleTimeout(st, now)
+			s.config.SelectNextPath(st.peer)
+			s.repeatLastFrame(st)
 		}
 		if st.acknowledgeAt != 0 && now >= st.acknowledgeAt {
 			s.transmitSegment(st, header{}, nil)
@@ -215,17 +239,17 @@ func (s *Set) Flush() {
 	}
 }
 
+func (s *Set) hasExpired(st *stream, age time.Duration) bool {
+	return age >= maxRetention && age >= min(maxRetention+attemptCount*(s.config.GetRoundTrip(st.peer)-nearRoundTrip), maxDistantRetention)
+}
+
 func (s *Set) hasTimedOut(st *stream, now time.Duration) bool {
 	excess := now - st.waitingSince - timeoutMargin
 	return st.retained.GetLength() > 0 && excess >= 0 && excess >= s.config.GetRoundTrip(st.peer)
 }
 
-// handleTimeout repeats only the last frame on an unchanged path, which may be congested. That frame reveals a gap.
-func (s *Set) handleTimeout(st *stream, now time.Duration) {
-	if hasChanged := s.config.SelectNextPath(st.peer); hasChanged {
-		s.repeatFrames(st)
-		return
-	}
-	st.waitingSince = now
+// repeatLastFrame reveals a gap to a peer that runs, which then asks for the others. A late peer gets them only once.
+func (s *Set) repeatLastFrame(st *stream) {
+	st.waitingSince = s.config.GetElapsed()
 	s.transmitFrames(st, st.retained.GetLength()-1)
 }

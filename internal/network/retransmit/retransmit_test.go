@@ -42,10 +42,7 @@ func (n *network) restartNode(node ident.NodeID) {
 		Transmit: func(peer ident.NodeID, segment []byte) {
 			n.inFlight = append(n.inFlight, packet{peer, bytes.Clone(segment)})
 		},
-		SelectNextPath: func(ident.NodeID) bool {
-			n.timeoutCount++
-			return false
-		}})
+		SelectNextPath: func(ident.NodeID) { n.timeoutCount++ }})
 }
 
 func (n *network) sendFrames(from ident.NodeID, count int) {
@@ -193,5 +190,32 @@ func TestRetainedBytesAreBounded(t *testing.T) {
 	}
 	if actual := n.sets[1].retainedBytes; actual != maxRetainedBytes {
 		t.Errorf("retainedBytes = %d, expected %d", actual, maxRetainedBytes)
+	}
+}
+
+// The peer is late, so it acknowledges nothing.
+func TestPathChangesMultiplyFrames(t *testing.T) {
+	const frameCount, changeInterval = 100, 10 * checkInterval
+	n := newNetwork()
+	for n.sendFrames(1, frameCount); n.now < maxRetention; n.advanceTime() {
+		if n.now%changeInterval == 0 {
+			n.sets[1].HandlePathChange(2)
+		}
+	}
+	if limit := 2*frameCount + int(maxRetention/changeInterval); len(n.inFlight) > limit {
+		t.Errorf("%d frames have caused %d packets, expected at most %d", frameCount, len(n.inFlight), limit)
+	}
+}
+
+func TestStalledPeerEvictsOtherFrames(t *testing.T) {
+	const stalledPeer = 3
+	n := newNetwork()
+	for range 4 {
+		n.sets[1].Send(stalledPeer, make([]byte, maxRetainedBytes/4))
+	}
+	n.sendFrames(1, 1)
+	n.inFlight = nil
+	if n.sets[1].HandlePathChange(2); len(n.inFlight) != 1 {
+		t.Errorf("a change of path repeats %d frames for the running peer, expected 1", len(n.inFlight))
 	}
 }

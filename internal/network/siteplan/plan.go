@@ -1,7 +1,7 @@
 // Package siteplan selects the relays of each site, and the paths between two sites (journal/source-selected-paths.md).
 //
-// The first plan depends only on the topology, and each site's planners revise its part. A plan is a hint: every node
-// forwards every envelope, so nodes whose plans differ still reach each other.
+// The first plan depends only on the topology, and each site's planners revise its relays. The standbys never change, so
+// nodes whose plans differ still reach each other.
 package siteplan
 
 import (
@@ -15,6 +15,9 @@ import (
 // A site starts with RelaysPerSite relays if it has as many machines. Load can raise that to MaxRelaysPerSite.
 const RelaysPerSite, MaxRelaysPerSite = 3, 8
 
+// StandbysPerSite lets a site lose all relays while another site has lost a standby.
+const StandbysPerSite = 2
+
 // Path is the two relays between a source and a destination. Egress is at the source's site.
 type Path struct{ Egress, Ingress ident.NodeID }
 
@@ -24,6 +27,8 @@ type Plan struct {
 	relays [][]ident.NodeID
 	// candidates is indexed by site, and has the result of selectCandidates.
 	candidates [][]ident.NodeID
+	// standbys is indexed by site. An element is empty if the site has no relays, or no other nodes.
+	standbys [][]ident.NodeID
 }
 
 // duties counts the replicas of a node or a machine. A leader is a group's preferred one.
@@ -36,7 +41,8 @@ func compareDuties(left, right duties) int {
 // New returns the plan of layout. A cluster of at most maxDirectMachines machines has no relay, and neither has a site
 // with one machine.
 func New(layout *topology.Topology, maxDirectMachines int) Plan {
-	plan := Plan{relays: make([][]ident.NodeID, len(layout.Sites)), candidates: make([][]ident.NodeID, len(layout.Sites))}
+	newLists := func() [][]ident.NodeID { return make([][]ident.NodeID, len(layout.Sites)) }
+	plan := Plan{relays: newLists(), candidates: newLists(), standbys: newLists()}
 	machines, machineCount := make([][][]ident.NodeID, len(layout.Sites)), 0
 	for site := range layout.Sites {
 		machines[site] = layout.ListMachines(site)
@@ -50,6 +56,7 @@ func New(layout *topology.Topology, maxDirectMachines int) Plan {
 		if len(machines[site]) > 1 {
 			plan.candidates[site] = selectCandidates(machines[site], nodeDuties)
 			plan.relays[site] = slices.Clip(plan.candidates[site][:min(len(machines[site]), RelaysPerSite)])
+			plan.standbys[site] = selectStandbys(machines[site], plan.relays[site], nodeDuties)
 		}
 	}
 	return plan
@@ -86,11 +93,27 @@ func selectCandidates(machines [][]ident.NodeID, nodeDuties []duties) (candidate
 		return compareDuties(sumDuties(left), sumDuties(right))
 	})
 	for _, machine := range machines {
-		candidates = append(candidates, slices.MinFunc(machine, func(left, right ident.NodeID) int {
-			return compareDuties(nodeDuties[left], nodeDuties[right])
-		}))
+		candidates = append(candidates, selectLeastLoaded(machine, nodeDuties))
 	}
 	return candidates
+}
+
+// selectStandbys takes the machines in the order of selectCandidates, so that those of relays come first. It prefers the
+// other machines, and takes a second node of one machine last.
+func selectStandbys(machines [][]ident.NodeID, relays []ident.NodeID, nodeDuties []duties) (standbys []ident.NodeID) {
+	for index := range StandbysPerSite * len(machines) {
+		spareNodes := slices.DeleteFunc(slices.Clone(machines[(len(relays)+index)%len(machines)]), func(id ident.NodeID) bool {
+			return slices.Contains(relays, id) || slices.Contains(standbys, id)
+		})
+		if len(spareNodes) > 0 && len(standbys) < StandbysPerSite {
+			standbys = append(standbys, selectLeastLoaded(spareNodes, nodeDuties))
+		}
+	}
+	return standbys
+}
+
+func selectLeastLoaded(nodes []ident.NodeID, nodeDuties []duties) ident.NodeID {
+	return slices.MinFunc(nodes, func(left, right ident.NodeID) int { return compareDuties(nodeDuties[left], nodeDuties[right]) })
 }
 
 // ListCandidates returns the nodes that could become relays of site: one on each machine that has none.
@@ -103,16 +126,53 @@ func (p Plan) ListCandidates(layout *topology.Topology, site int) []ident.NodeID
 // GetRelays returns the relays of site. The slice is shared.
 func (p Plan) GetRelays(site int) []ident.NodeID { return p.relays[site] }
 
+// GetStandbys returns the standbys of site. The slice is shared.
+func (p Plan) GetStandbys(site int) []ident.NodeID { return p.standbys[site] }
+
 // ListPaths returns the paths from one site to another, in order of preference, or none if their nodes connect directly.
 // The opposite direction has the same relays, and the first paths to all sites spread over a site's relays.
-func (p Plan) ListPaths(from, to int) (paths []Path) {
-	egresses, ingresses := p.relays[from], p.relays[to]
-	if from == to || len(egresses) == 0 || len(ingresses) == 0 {
+func (p Plan) ListPaths(from, to int) []Path {
+	if !p.HasPaths(from, to) {
 		return nil
 	}
+	return pairNodes(p.relays[from], p.relays[to], from+to)
+}
+
+// HasPaths is false if the nodes of two sites connect directly.
+func (p Plan) HasPaths(from, to int) bool {
+	return from != to && len(p.relays[from]) > 0 && len(p.relays[to]) > 0
+}
+
+// IsForwarder reports whether id is a relay or a standby of site.
+func (p Plan) IsForwarder(site int, id ident.NodeID) bool {
+	return slices.Contains(p.relays[site], id) || slices.Contains(p.standbys[site], id)
+}
+
+// ListStandbyPaths returns the paths that frames take after those of ListPaths have failed. A site without standbys uses
+// its relays, and two such sites use all their other pairs.
+func (p Plan) ListStandbyPaths(from, to int) (paths []Path) {
+	egresses, ingresses := p.standbys[from], p.standbys[to]
+	switch {
+	case !p.HasPaths(from, to):
+	case len(egresses) > 0 && len(ingresses) > 0:
+		paths = pairNodes(egresses, ingresses, from+to)
+	case len(egresses) > 0:
+		paths = pairNodes(egresses, p.relays[to], from+to)
+	case len(ingresses) > 0:
+		paths = pairNodes(p.relays[from], ingresses, from+to)
+	default:
+		for _, egress := range p.relays[from] {
+			paths = append(paths, pairNodes([]ident.NodeID{egress}, p.relays[to], from+to)...)
+		}
+	}
+	regular := p.ListPaths(from, to)
+	return slices.DeleteFunc(paths, func(path Path) bool { return slices.Contains(regular, path) })
+}
+
+// pairNodes returns paths that use every node, from the nodes at offset on.
+func pairNodes(egresses, ingresses []ident.NodeID, offset int) (paths []Path) {
 	for index := range max(len(egresses), len(ingresses)) {
-		offset := from + to + index
-		paths = append(paths, Path{Egress: egresses[offset%len(egresses)], Ingress: ingresses[offset%len(ingresses)]})
+		paths = append(paths, Path{Egress: egresses[(offset+index)%len(egresses)], Ingress: ingresses[(offset+index)%len(ingresses)]})
 	}
 	return paths
 }

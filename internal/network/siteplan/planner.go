@@ -98,7 +98,10 @@ func (p *Planner) Advance(now time.Duration, relays, candidates []Observation) (
 		p.surveySince = 0
 		return nil, ""
 	}
-	p.surveySince = cmp.Or(p.surveySince, now)
+	// An isolated planner restarts its survey, because a candidate may answer again before the relays do.
+	if p.surveySince == 0 || !slices.ContainsFunc(slices.Concat(relays, candidates), func(o Observation) bool { return !o.IsSilent }) {
+		p.surveySince = now
+	}
 	if now-p.surveySince < surveyDuration {
 		return nil, ""
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/resource"
@@ -26,12 +27,19 @@ func (t *Transport) acceptConnections() {
 			<-semaphore
 			continue
 		}
+		if isAbandoned(netConn) {
+			_ = netConn.Close() // The peer has closed its end.
+			<-semaphore
+			continue
+		}
 		t.goroutines.Go(func() {
 			defer func() { <-semaphore }()
 			if err := t.runHandshake(t.ctx, netConn, tls.Server, t.answerHello); err != nil {
 				t.logHandshakeError(slog.LevelDebug, "inbound handshake failed", nil, fmt.Errorf("connection from %s: %w", netConn.RemoteAddr(), err))
 			}
 		})
+		// A backlog of handshakes then waits in the kernel, and not in the run queue ahead of the loop.
+		runtime.Gosched()
 	}
 }
 

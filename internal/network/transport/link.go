@@ -12,6 +12,7 @@ import (
 var (
 	errReplaced   = errors.New("peer opened a new connection")
 	errReset      = errors.New("the node restarts its engine")
+	errUnused     = errors.New("no path uses the connection")
 	errFaultEnded = errors.New("an injected fault dropped frames")
 )
 
@@ -152,6 +153,13 @@ func (t *Transport) failLink(l *link, cause error) {
 		l.connectedProcessID = 0
 	}
 	t.postUpdate(l)
+}
+
+// Disconnect closes the connection to peer, if there is one. Only the loop may call it.
+func (t *Transport) Disconnect(peer ident.NodeID) {
+	if l := t.links[peer]; l != nil && l.connection != nil {
+		t.failLink(l, errUnused)
+	}
 }
 
 // ResetConnections closes every connection, as a restart of the process would. Only the loop may call it.

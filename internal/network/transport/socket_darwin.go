@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,6 +10,9 @@ import (
 func setRetransmitTimeout(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(retransmitTimeout.Seconds()))
 }
+
+// isAbandoned is always false, because macOS has no POLLRDHUP.
+func isAbandoned(net.Conn) bool { return false }
 
 func readSocket(descriptor int, buffer []byte) (int, error) {
 	return unix.Read(descriptor, buffer)

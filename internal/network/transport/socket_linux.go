@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 	"unsafe"
 
@@ -9,6 +10,17 @@ import (
 
 func setRetransmitTimeout(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmitTimeout.Milliseconds()))
+}
+
+// isAbandoned reports that the dialler has closed netConn while that waited in the accept queue.
+func isAbandoned(netConn net.Conn) (isClosed bool) {
+	// After an error the handshake decides.
+	_ = controlDescriptor(netConn, func(descriptor int) error {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		isClosed = readyCount > 0
+		return err
+	})
+	return isClosed
 }
 
 func readSocket(descriptor int, buffer []byte) (int, error) {

@@ -44,6 +44,8 @@ type Link struct {
 	// connection is the latest connection between the two nodes. Both directions share it.
 	connection *connection
 	isDialing  bool
+	// wasPermitted reports a dial in either direction that checkDial has accepted.
+	wasPermitted bool
 
 	shaper                 shaper
 	sentBytes, queuedBytes int
@@ -129,6 +131,12 @@ func (p *process) closeConnections(isSilent bool) {
 	}
 }
 
+func (p *process) closeConnection(peer ident.NodeID) {
+	if link := p.node.cluster.GetLink(p.node.id, peer); p.connections[peer-1] == link.connection {
+		link.Reset()
+	}
+}
+
 func (p *process) sendFrame(peer ident.NodeID, frame []byte) {
 	c := p.node.cluster
 	// The topology has a node before AddNode does.
@@ -151,6 +159,7 @@ func (p *process) sendFrame(peer ident.NodeID, frame []byte) {
 // dialPeer connects the link's sender. If the receiver is stopped, the sender gets a link-down event.
 func (l *Link) dialPeer() bool {
 	sender, receiver := l.from.process, l.to.process
+	l.checkDial()
 	if receiver == nil {
 		if !l.isDialing {
 			l.isDialing = true

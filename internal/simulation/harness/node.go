@@ -83,6 +83,7 @@ type process struct {
 	isExecutorDelayed       [ident.MaxExecutorCount]bool
 	throttles               [ident.MaxExecutorCount]throttle
 	threads
+	dialRules
 }
 
 func newNode(c *Cluster, id ident.NodeID, layout *topology.Topology) *Node {
@@ -136,6 +137,7 @@ func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bo
 		OnCommit: c.config.OnCommit, Logger: n.newLogger(), PrecedesGroup: bootstrapProcess.PrecedesGroup,
 	}
 	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
+	config.Disconnect, config.OnRelayPlan = p.closeConnection, p.recordRelayPlan
 	n.knownNodeCount, config.KnowsAllPeers = len(n.topology.Nodes), n.knowsAllPeers
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())
