@@ -201,7 +201,11 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
+- [A late node drew a connection from every other](bug-125-late-node-draws-connections.md)
+- [A restart waited for a dead node without replicas](bug-127-restart-waits-for-dead-node.md)
+- [`status` was slow in a large cluster, and advised needless recoveries](bug-128-slow-status.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
+- [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -64,6 +65,17 @@ func TestReplacedNodeStopsRestartedCluster(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAbsenceLagsReplacement(t *testing.T) {
+	s := newScenario(t, func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+	s.crashNode(nodeQ)
+	hasReplica := func(group topology.Group) bool { return group.Descriptor.HasMember(nodeQ) }
+	s.requireSetup(s.runUntil(progressTimeout, func() bool {
+		return !slices.ContainsFunc(s.cluster.GetNode(nodeA).GetEngine().GetTopology().Groups, hasReplica)
+	}), "Q still has a replica")
+	s.runFor(3 * time.Second)
+	s.requireCommitsAfterRestart(nodesWithoutQ...)
 }
 
 // newSpareScenario has shard X on lossMembers, and no replica on Q.

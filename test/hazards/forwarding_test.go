@@ -18,7 +18,7 @@ import (
 const nodeRemote ident.NodeID = 80
 
 // forwarders are the first nodes without replicas at the site of nodeRemote.
-var forwarders = []ident.NodeID{nodeQ + 1, nodeQ + 2, nodeQ + 3}
+var forwarders = []ident.NodeID{nodeQ + 1, nodeQ + 2, nodeQ + 3, nodeQ + 4, nodeQ + 5}
 
 // newLargeScenario is newLossScenario with too many nodes for a full mesh.
 func newLargeScenario(t *testing.T) *scenario {

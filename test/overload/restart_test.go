@@ -8,6 +8,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/network/siteplan"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -84,4 +85,27 @@ func TestRestartAbortsTransactionOfStalledCaller(t *testing.T) {
 	if summary := load.Summarize(0, f.GetTime()); summary.ErrorRatio > 0 {
 		t.Errorf("%s, expected no error", summary)
 	}
+}
+
+// The cluster is so large that the queries for evidence pass the relays, of which the dead node is one.
+func TestLargeClusterRestartsBesideDeadNode(t *testing.T) {
+	const siteCount = 22
+	f := startFixture(t, siteCount, true, func(config *harness.Config) { config.Settings.ReplacementDelay = 3 * time.Second })
+	dead := f.GetNode(siteplan.New(f.layout, 0).GetRelays(1)[0])
+	dead.Crash(true)
+	f.RunFor(6 * time.Second)
+	others := slices.DeleteFunc(slices.Clone(f.GetNodes()), func(node *harness.Node) bool { return node == dead })
+	for _, node := range others {
+		node.Crash(true)
+	}
+	start := f.GetTime()
+	for _, node := range others {
+		node.Start()
+	}
+	var err *txerror.Error
+	client := f.Spawn(func() { err = f.runFanOut(0, "", f.drawCalls(0, siteCount)) })
+	if !f.RunUntil(10*time.Second, client.IsDone) || err != nil {
+		t.Errorf("a transaction at all shards has not committed %v after the restart: %v", f.GetTime()-start, err)
+	}
+	t.Logf("all shards have committed after %v", f.GetTime()-start)
 }

@@ -17,8 +17,9 @@ import (
 // with later marks of the groups whose fixed witness it is.
 
 const (
-	// absenceDelay is the silence after which a node without replicas is absent. A node probes it from half that time.
-	absenceDelay = 10 * time.Second
+	// A node without replicas is absent after a silence of Config.ReplacementDelay, within these bounds, so that the absence
+	// follows its last replacement. A node probes it from half that time.
+	minAbsenceDelay, maxAbsenceDelay = 3 * time.Second, 10 * time.Second
 	// absenceTickCount is the number of calls of Tracker.RunTimers between two searches for absent nodes.
 	absenceTickCount = 10
 )
@@ -45,7 +46,7 @@ func (t *Tracker) recordAbsences() {
 	if slices.ContainsFunc(t.guards, isUnverified) {
 		return
 	}
-	now := t.config.Clock.GetElapsed()
+	now, absenceDelay := t.config.Clock.GetElapsed(), min(max(t.config.ReplacementDelay, minAbsenceDelay), maxAbsenceDelay)
 	for _, node := range t.members {
 		switch lastReceivedAt := t.peers[node].lastReceivedAt; {
 		case hasReplica[node] || t.isAbsent(node) || t.isExcludedWitness(node):

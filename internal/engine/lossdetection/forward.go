@@ -24,6 +24,7 @@ const (
 	// maxForwardingFrames bounds the frames that one call of Tracker.RunTimers sends for forwarded messages. A frame for
 	// each message would saturate a relay on a slow core, and the repeats would keep it so.
 	maxForwardingFrames = 32
+	forwardersPerSite   = siteplan.RelaysPerSite + siteplan.StandbysPerSite
 )
 
 // forwardingState is the part of a Tracker that forwards messages.
@@ -78,7 +79,7 @@ func readForwardedMessage(r *wire.Reader, kind byte) (m forwardedMessage) {
 	return m
 }
 
-// listForwarders returns the relays of site, whose connections exist anyway. It replaces those that a forced recovery
+// listForwarders returns the relays and then the standbys of site, whose connections exist anyway. It replaces those that a forced recovery
 // has declared lost, because the leader does not wait for them.
 func (t *Tracker) listForwarders(site int) []ident.NodeID {
 	layout := t.config.Topology
@@ -86,8 +87,8 @@ func (t *Tracker) listForwarders(site int) []ident.NodeID {
 		plan := siteplan.New(layout, 0)
 		for index := range layout.Sites {
 			var forwarders []ident.NodeID
-			for _, node := range slices.Concat(plan.GetRelays(index), layout.Sites[index].Nodes) {
-				if len(forwarders) < siteplan.RelaysPerSite && !t.isLost(node) && !slices.Contains(forwarders, node) {
+			for _, node := range slices.Concat(plan.GetRelays(index), plan.GetStandbys(index), layout.Sites[index].Nodes) {
+				if len(forwarders) < forwardersPerSite && !t.isLost(node) && !slices.Contains(forwarders, node) {
 					forwarders = append(forwarders, node)
 				}
 			}
@@ -117,6 +118,8 @@ type querySweep struct {
 	nextWitness ident.NodeID
 	// startsAt is the local time from which the pass may run.
 	startsAt time.Duration
+	// passCount is the number of finished passes.
+	passCount int
 }
 
 // needsForwarding reports whether the leader asks all nodes of a large cluster, so that unanswered is in ascending order.
@@ -139,15 +142,20 @@ func (g *Guard) advanceSweep() {
 			g.sendForwardedQuery(witness)
 		}
 	}
-	if g.sweep = (querySweep{startsAt: now + sweepPause}); end < len(g.unanswered) {
-		g.sweep = querySweep{nextWitness: g.unanswered[end]}
+	if end < len(g.unanswered) {
+		g.sweep.nextWitness = g.unanswered[end]
+	} else {
+		g.sweep = querySweep{startsAt: now + sweepPause, passCount: g.sweep.passCount + 1}
 	}
 }
 
-// sendForwardedQuery draws the path anew for each repeat, so that no failed forwarder hides a witness.
+// sendForwardedQuery takes each relay in turn and then each standby, so that a failed forwarder hides a witness for only one pass.
 func (g *Guard) sendForwardedQuery(witness ident.NodeID) {
 	t := g.tracker
-	self, pathIndex := t.config.Self, t.config.Random.IntN(siteplan.RelaysPerSite)
+	self, pathIndex := t.config.Self, g.sweep.passCount%forwardersPerSite
+	if pathIndex < siteplan.RelaysPerSite {
+		pathIndex = (pathIndex + int(witness) + int(g.group)) % siteplan.RelaysPerSite
+	}
 	t.sendToNextHop(messageForwardedQuery, g.group, &forwardedMessage{
 		path:  forwardingPath{self, t.selectForwarder(self, pathIndex), t.selectForwarder(witness, pathIndex), witness},
 		nonce: g.nonce, version: t.host.GetDescriptor(g.group).GetVersion(),

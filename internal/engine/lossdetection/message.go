@@ -142,6 +142,8 @@ func (t *Tracker) MergeSection(r *wire.Reader, from ident.NodeID) {
 
 // AnswerSection implements link.Section. It only tells a removed node whether a leader has that node's evidence.
 func (t *Tracker) AnswerSection(r *wire.Reader, from ident.NodeID) {
+	// The node asks only after a leader's mark, which an absent one does not get.
+	t.recordPresence(from)
 	for kind := r.GetByte(); kind != messageEnd && r.Err == nil; kind = r.GetByte() {
 		m := readMessage(r, kind)
 		if g := t.findGuard(m.group); r.Err == nil && (kind == messageEvidence || kind == messagePendingEvidence) && g != nil {

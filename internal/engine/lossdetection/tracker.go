@@ -25,9 +25,11 @@ type Config struct {
 	Topology    *topology.Topology
 	// MaxWitnessCount is the cluster size up to which a leader that needs evidence asks every node, even with a continuous voter.
 	MaxWitnessCount int
-	Clock           *clock.Clock
-	Random          *rand.Rand
-	Logger          *slog.Logger
+	// ReplacementDelay is that of protocol.Settings.
+	ReplacementDelay time.Duration
+	Clock            *clock.Clock
+	Random           *rand.Rand
+	Logger           *slog.Logger
 	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
 	KnowsAllPeers func() bool
 	// PrecedesGroup, unless nil, reports that a bootstrap has created group after the start of this process.
