@@ -116,7 +116,7 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		if plan.predecessor != nil {
-			command.PrintErrln("writing a full backup, because the differences from an encrypted one need --identity-file")
+			command.PrintErrln("writing a full backup, because " + plan.fullBackupCause)
 		}
 		var summary fencetx.BackupSummary
 		err = remote.runWithClient(command, func(ctx context.Context, client *fencetx.Client) error {
@@ -175,6 +175,9 @@ func newRestoreCommand() *cobra.Command {
 				err = fmt.Errorf("%s: %w", storage.describePath(path), err)
 			}
 			return summary, err
+		}
+		if err := storage.checkUnambiguous(ctx, path); err != nil {
+			return err
 		}
 		switch destination, err := storage.openContinuous(ctx, path); {
 		case err != nil:

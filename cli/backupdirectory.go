@@ -15,6 +15,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/durablefile"
+	"github.com/galloway-freight/fencetx/internal/objectstore"
 )
 
 // backupNameFormat has a backup's number in its directory, and a random part that keeps concurrent commands apart.
@@ -107,12 +108,17 @@ func (points backupPoints) listChain(at string) (paths []string, _ error) {
 	return paths, nil
 }
 
-// planIncrement plans the next backup in directory. It is a full one if the command has no key for the last chain.
+// planIncrement plans the next backup in directory. It is a full one unless the command and each recipient can read the last chain.
 func (s backupStorage) planIncrement(ctx context.Context, directory string) (plan backupPlan, _ error) {
 	if destination, err := s.openContinuous(ctx, directory); err != nil {
 		return plan, err
 	} else if destination != nil {
 		return plan, WithExitCode(fmt.Errorf("%s has a continuous backup; choose another destination", s.describePath(directory)), ExitUsage)
+	}
+	if err := objectstore.NewTree(s.bucket, directory).CheckRoot(ctx); errors.Is(err, objectstore.ErrRootIsObject) {
+		return plan, WithExitCode(err, ExitUsage)
+	} else if err != nil {
+		return plan, err
 	}
 	if s.bucket == nil {
 		if err := durablefile.CreateDirectory(directory, 0o700); err != nil {
@@ -131,7 +137,9 @@ func (s backupStorage) planIncrement(ctx context.Context, directory string) (pla
 	}
 	last := points[len(points)-1]
 	if last.IsEncrypted && len(s.keys.identities) == 0 {
-		plan.predecessor = &last.Header
+		plan.predecessor, plan.fullBackupCause = &last.Header, "the differences from an encrypted one need --identity-file"
+	} else if !s.keys.recipients.CanDecrypt(last.Header) {
+		plan.predecessor, plan.fullBackupCause = &last.Header, "a --recipient cannot decrypt the last one"
 	} else if plan.baseChain, err = points.listChain(""); err != nil {
 		return plan, err
 	}

@@ -23,6 +23,8 @@ type backupPlan struct {
 	baseChain []string
 	// predecessor is the last backup of a directory whose chain cannot be decrypted, and otherwise nil.
 	predecessor *backup.Header
+	// fullBackupCause is set with predecessor.
+	fullBackupCause string
 }
 
 // planReplacement refuses a path that has anything but a backup which the command may replace.
@@ -36,6 +38,11 @@ func (s backupStorage) planReplacement(ctx context.Context, path string) (backup
 	}
 	if err := checkReservedName(path); err != nil {
 		return plan, err
+	}
+	if isPrefix, err := s.isDirectory(ctx, path); err != nil {
+		return plan, err
+	} else if isPrefix {
+		return plan, WithExitCode(fmt.Errorf("%s is a prefix of other objects; add a name, or give --incremental", s.describePath(path)), ExitUsage)
 	}
 	if _, err := s.readHeader(ctx, path); !errors.Is(err, fs.ErrNotExist) {
 		return plan, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/objectstore"
@@ -54,8 +55,23 @@ func (s backupStorage) isDirectory(ctx context.Context, path string) (bool, erro
 		info, err := os.Stat(path)
 		return err == nil && info.IsDir(), nil
 	}
-	names, err := s.listNames(ctx, path)
+	names, err := objectstore.NewTree(s.bucket, path).ListEntries(ctx, "")
 	return len(names) > 0 || path == "", err
+}
+
+// checkUnambiguous refuses a path that is both an object and a prefix, because either may have the later backup.
+func (s backupStorage) checkUnambiguous(ctx context.Context, path string) error {
+	if s.bucket == nil || strings.HasSuffix(path, "/") {
+		return nil
+	}
+	if isPrefix, err := s.isDirectory(ctx, path); err != nil || !isPrefix {
+		return err
+	}
+	if hasObject, err := s.bucket.HasObject(ctx, path); err != nil || !hasObject {
+		return err
+	}
+	return WithExitCode(fmt.Errorf("%s is both an object and a prefix; add a slash to select the prefix, or copy the object to another key",
+		s.describePath(path)), ExitUsage)
 }
 
 // readHeader needs no key.

@@ -300,6 +300,8 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An index build has an unstated byte limit](bug-98-index-build-byte-limit.md)
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
+- [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
+- [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
 - [`add-site` never finishes with round trips of 300 ms](bug-new-add-site-over-long-round-trips.md)
@@ -423,6 +425,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [The fault scenario joins the views of different nodes](bug-new-views-of-another-node.md)
 - [A follower with an empty disk counted as continuous](bug-new-wiped-follower-is-continuous.md)
 - [A withdrawn skip hid a rejection](bug-new-withdrawn-skip.md)
+- [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)

@@ -2,8 +2,12 @@
 package backupcipher
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -27,10 +31,25 @@ func ParseRecipients(texts []string) (recipients Recipients, _ error) {
 	return recipients, nil
 }
 
+// listDigests returns the elements of backup.Header.Recipients. An age file does not name its recipients.
+func (r Recipients) listDigests() (digests []string) {
+	for _, recipient := range r {
+		digest := sha256.Sum256(fmt.Append(nil, recipient))
+		digests = append(digests, hex.EncodeToString(digest[:8]))
+	}
+	return digests
+}
+
+// CanDecrypt reports whether the secret key of each recipient reads the backup with the header previous.
+func (r Recipients) CanDecrypt(previous backup.Header) bool {
+	known := strings.Fields(previous.Recipients)
+	return !previous.IsEncrypted || !slices.ContainsFunc(r.listDigests(), func(digest string) bool { return !slices.Contains(known, digest) })
+}
+
 // WriteBackup calls write with output, or with a writer that encrypts to it.
 func (r Recipients) WriteBackup(output io.Writer, write func(io.Writer) error) error {
 	if len(r) == 0 {
 		return write(output)
 	}
-	return backup.Encrypt(output, func(output io.Writer) (io.WriteCloser, error) { return age.Encrypt(output, r...) }, write)
+	return backup.Encrypt(output, strings.Join(r.listDigests(), " "), func(output io.Writer) (io.WriteCloser, error) { return age.Encrypt(output, r...) }, write)
 }

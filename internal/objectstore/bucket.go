@@ -72,35 +72,32 @@ func newClient(endpoint, region string) (*minio.Core, error) {
 // GetURL returns the URL of the object key, without parameters.
 func (b *Bucket) GetURL(key string) string { return Scheme + b.name + "/" + key }
 
-// wrapError names the object, and makes the error for an absent one match fs.ErrNotExist.
+// wrapError names the object, and makes the error for an absent one match fs.ErrNotExist. That for a closed
+// connection does not match the end of a file.
 func (b *Bucket) wrapError(operation, key string, err error) error {
 	if err == nil {
 		return nil
 	}
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
+	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the connection to the server has closed: " + err.Error())
 	}
 	return &fs.PathError{Op: operation, Path: b.GetURL(key), Err: err}
 }
 
-// Object is one version of an object. A read fails once another version has replaced it.
-type Object struct {
-	io.ReadSeekCloser
-	// Version is the entity tag.
-	Version string
-}
-
-// OpenObject returns the current version of the object key. The caller closes it.
-func (b *Bucket) OpenObject(ctx context.Context, key string) (*Object, error) {
-	object, err := b.client.Client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, b.wrapError("open", key, err)
+// HasObject reports whether an object with content has the name of the prefix directory. Amazon S3 allows both at once.
+// An object that the credentials may not read counts as absent, because their rights may cover only the prefix.
+func (b *Bucket) HasObject(ctx context.Context, directory string) (bool, error) {
+	key := strings.TrimRight(directory, "/")
+	if key == "" {
+		return false, nil
 	}
-	info, err := object.Stat()
-	if err != nil {
-		return nil, errors.Join(b.wrapError("open", key, err), object.Close())
+	info, err := b.client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
+	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.AccessDenied {
+		return false, nil
 	}
-	return &Object{ReadSeekCloser: object, Version: info.ETag}, nil
+	return err == nil && info.Size != 0, b.wrapError("open", key, err)
 }
 
 // ListNames returns the names of the objects directly below the prefix directory, in ascending order.

@@ -36,6 +36,9 @@ func ParseLocation(location string) (bucket *Bucket, path string, err error) {
 	return nil, location, nil
 }
 
+// ErrRootIsObject is described at Tree.CheckRoot.
+var ErrRootIsObject = errors.New("the destination is an object, and cannot be a prefix of other objects too; choose another")
+
 // Tree has immutable files below a prefix of a bucket or in a local directory. Names are relative and separated by
 // slashes. Its methods are safe for concurrent use.
 type Tree interface {
@@ -50,6 +53,8 @@ type Tree interface {
 	ListEntries(ctx context.Context, directory string) ([]string, error)
 	// RemoveFile succeeds for an absent file, and for an empty directory.
 	RemoveFile(ctx context.Context, name string) error
+	// CheckRoot fails with ErrRootIsObject if an object has the name of the tree. A local file fails the other methods.
+	CheckRoot(ctx context.Context) error
 }
 
 // NewTree returns the tree at a result of ParseLocation.
@@ -109,6 +114,8 @@ func (t localTree) RemoveFile(_ context.Context, name string) error {
 	return nil
 }
 
+func (localTree) CheckRoot(context.Context) error { return nil }
+
 type bucketTree struct {
 	bucket *Bucket
 	prefix string
@@ -117,12 +124,19 @@ type bucketTree struct {
 func (t bucketTree) getKey(name string) string { return path.Join(t.prefix, name) }
 
 func (t bucketTree) OpenFile(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := t.bucket.client.GetObject(ctx, t.bucket.name, t.getKey(name), minio.GetObjectOptions{})
-	return body, t.bucket.wrapError("open", t.getKey(name), err)
+	return t.bucket.startDownload(ctx, t.getKey(name))
 }
 
 func (t bucketTree) CreateFile(ctx context.Context, name string, write func(io.Writer) error) error {
 	return t.bucket.WriteObject(ctx, t.getKey(name), write, func() (string, error) { return "", nil })
+}
+
+func (t bucketTree) CheckRoot(ctx context.Context) error {
+	hasObject, err := t.bucket.HasObject(ctx, t.prefix)
+	if hasObject {
+		return fmt.Errorf("%s: %w", t.bucket.GetURL(t.prefix), ErrRootIsObject)
+	}
+	return err
 }
 
 func (bucketTree) CreateDirectory(string) error { return nil }

@@ -19,7 +19,7 @@ const (
 	abortTimeout     = 10 * time.Second
 )
 
-// ErrReplaced means that the object did not have the expected version when its upload ended.
+// ErrReplaced means that the object did not have the expected version at the end of an upload, or during a download.
 var ErrReplaced = errors.New("another writer has changed the object")
 
 // WriteObject stores what write writes as the object key. After write, getExpectedVersion returns the Version that the

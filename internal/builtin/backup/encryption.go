@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 )
@@ -10,9 +11,9 @@ import (
 // An encrypted backup is the start and the header frame of a backup with encryptedVersion, and then the ciphertext of a
 // whole backup with that header. So the commands can list and compare backups without a key. The caller supplies the cipher.
 
-// Encrypt calls write with a writer for one backup, and writes its encrypted form to output.
-func Encrypt(output io.Writer, newCipher func(io.Writer) (io.WriteCloser, error), write func(io.Writer) error) error {
-	e := &encryptor{output: output, newCipher: newCipher}
+// Encrypt calls write with a writer for one backup, and writes its encrypted form to output. recipients is Header.Recipients.
+func Encrypt(output io.Writer, recipients string, newCipher func(io.Writer) (io.WriteCloser, error), write func(io.Writer) error) error {
+	e := &encryptor{output: output, recipients: recipients, newCipher: newCipher}
 	if err := write(e); err != nil {
 		return err
 	} else if e.cipher == nil {
@@ -23,10 +24,11 @@ func Encrypt(output io.Writer, newCipher func(io.Writer) (io.WriteCloser, error)
 
 // encryptor collects the plaintext in start until that has the header.
 type encryptor struct {
-	output    io.Writer
-	newCipher func(io.Writer) (io.WriteCloser, error)
-	start     []byte
-	cipher    io.WriteCloser
+	output     io.Writer
+	recipients string
+	newCipher  func(io.Writer) (io.WriteCloser, error)
+	start      []byte
+	cipher     io.WriteCloser
 }
 
 func (e *encryptor) Write(data []byte) (int, error) {
@@ -38,7 +40,7 @@ func (e *encryptor) Write(data []byte) (int, error) {
 	if errors.Is(err, ErrDamaged) {
 		return len(data), nil
 	}
-	header.IsEncrypted = true
+	header.IsEncrypted, header.Recipients = true, e.recipients
 	if _, err = newEncoder(e.output, header); err != nil {
 		return 0, err
 	}
@@ -62,10 +64,10 @@ func Decrypt(input io.Reader, newCipher func(io.Reader) (io.Reader, error)) (io.
 	}
 	plaintext, err := newCipher(d.input)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(source.err, err)
 	}
 	inner, stream, err := peekHeader(&authenticatedReader{plaintext: plaintext, source: source})
-	if outer.IsEncrypted = false; err == nil && inner != outer {
+	if outer.IsEncrypted, outer.Recipients = false, ""; err == nil && inner != outer {
 		return nil, NewDamaged("the backup is damaged: its header, with ID %s, differs from the encrypted one, with ID %s", outer.ID, inner.ID)
 	}
 	return stream, err
@@ -100,8 +102,8 @@ type authenticatedReader struct {
 
 func (r *authenticatedReader) Read(data []byte) (int, error) {
 	count, err := r.plaintext.Read(data)
-	if err != nil && err != io.EOF && r.source.err == nil {
-		err = NewDamaged("the encrypted backup is damaged: %v", err)
+	if err != nil && err != io.EOF {
+		err = cmp.Or(r.source.err, NewDamaged("the encrypted backup is damaged: %v", err))
 	}
 	return count, err
 }

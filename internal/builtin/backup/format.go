@@ -10,7 +10,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -66,6 +65,8 @@ type Header struct {
 	Ancestors string `json:"ancestors,omitempty"`
 	// IsEncrypted is set in the header that precedes the ciphertext of an encrypted backup.
 	IsEncrypted bool `json:"encrypted,omitempty"`
+	// Recipients is set likewise. It has a digest of each public key, separated by spaces.
+	Recipients string `json:"recipients,omitempty"`
 	// Part describes a file of a continuous backup, and is empty in any other.
 	Part string `json:"part,omitempty"`
 }
@@ -172,6 +173,7 @@ func (e *encoder) writeTrailer() error {
 // decoder reads the frames of an encoder.
 type decoder struct {
 	input    *bufio.Reader
+	source   errorRecorder
 	summary  Summary
 	checksum uint32
 }
@@ -186,10 +188,13 @@ func NewDamaged(format string, arguments ...any) error {
 func (d *decoder) readBytes(length int) ([]byte, error) {
 	data := make([]byte, length)
 	count, err := io.ReadFull(d.input, data)
-	if d.summary.ByteCount += int64(count); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, NewDamaged("the backup is incomplete: it ends at byte %d, before its trailer", d.summary.ByteCount)
+	if d.summary.ByteCount += int64(count); err == nil {
+		return data, nil
+	} else if d.source.err != nil {
+		// It may be io.ErrUnexpectedEOF too, for a closed connection.
+		return nil, d.source.err
 	}
-	return data, err
+	return nil, NewDamaged("the backup is incomplete: it ends at byte %d, before its trailer", d.summary.ByteCount)
 }
 
 func (d *decoder) readFrame() (kind byte, payload []byte, err error) {
@@ -233,7 +238,8 @@ func (d *decoder) readHeader() error {
 
 // newDecoder reads the header.
 func newDecoder(input io.Reader) (*decoder, error) {
-	d := &decoder{input: bufio.NewReader(input)}
+	d := &decoder{source: errorRecorder{input: input}}
+	d.input = bufio.NewReader(&d.source)
 	return d, d.readHeader()
 }
 

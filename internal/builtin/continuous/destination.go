@@ -65,6 +65,11 @@ func (j *Job) getOwner() owner {
 
 // claim makes the cluster of job the owner of an empty destination, and otherwise checks that it is.
 func (d *Destination) claim(ctx context.Context, job *Job) error {
+	if err := d.Tree.CheckRoot(ctx); errors.Is(err, objectstore.ErrRootIsObject) {
+		return newArgumentError("%v", err)
+	} else if err != nil {
+		return err
+	}
 	names, err := d.Tree.ListEntries(ctx, "")
 	if err == nil && len(names) == 0 {
 		if err = d.Tree.CreateDirectory(""); err == nil {

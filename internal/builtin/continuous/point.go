@@ -72,7 +72,7 @@ func (p *Point) getHeader(part any) backup.Header {
 
 func decodePoint(header backup.Header, number uint64) (*Point, error) {
 	p := &Point{Header: header}
-	p.Header.Part, p.Header.IsEncrypted = "", false
+	p.Header.Part, p.Header.IsEncrypted, p.Header.Recipients = "", false, ""
 	if err := json.Unmarshal([]byte(header.Part), p); err != nil || p.Number != number || len(p.Shards) == 0 {
 		return nil, backup.NewDamaged("the file is not the segment of point %d", number)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/objectstore"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -98,6 +99,8 @@ func (s *session) storeSegment(ctx context.Context, next *segment) error {
 	// The response to an earlier attempt may have been lost.
 	if stored, readErr := s.destination.readPoint(ctx, next.point.Number); readErr == nil && stored.Header.ID == next.point.Header.ID {
 		return nil
+	} else if readErr != nil && !errors.Is(readErr, backup.ErrDamaged) {
+		return readErr
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-// Package objectstoretest runs a real S3 server, SeaweedFS, on loopback.
+// Package objectstoretest runs S3 servers on loopback: a real one, SeaweedFS, and one in memory.
 package objectstoretest
 
 import (
@@ -50,11 +50,7 @@ func Start(t *testing.T) *minio.Core {
 	t.Cleanup(func() { _ = server.Wait() }) // The end of the context kills it.
 
 	address := "127.0.0.1:" + ports[0]
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL_S3": "http://" + address, "AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": secretKey, "AWS_SESSION_TOKEN": "",
-	} {
-		t.Setenv(name, value)
-	}
+	setEnvironment(t, "http://"+address)
 	client, err := minio.NewCore(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), MaxRetries: 1})
 	storagetest.RequireNoError(t, err)
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
@@ -63,6 +59,14 @@ func Start(t *testing.T) *minio.Core {
 		} else if time.Since(start) > startTimeout {
 			t.Fatalf("weed created no bucket within %v: %v", startTimeout, err)
 		}
+	}
+}
+
+func setEnvironment(t *testing.T, endpoint string) {
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL_S3": endpoint, "AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": secretKey, "AWS_SESSION_TOKEN": "",
+	} {
+		t.Setenv(name, value)
 	}
 }
 
