@@ -2,7 +2,6 @@ package fencetx
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
@@ -26,9 +25,8 @@ type Client struct {
 	// closeConnections is nil for a node's in-process Client.
 	closeConnections func()
 	// copiesArguments reports that dispatcher keeps no part of a request after Dispatch. A node's engine may.
-	copiesArguments bool
-	// latestTimestamp is the highest commit or snapshot timestamp that the Client has returned.
-	latestTimestamp   atomic.Int64
+	copiesArguments   bool
+	latestTimestamp   latestTimestamp
 	retryBudget       retryBudget
 	operatorTransfers scan.Transfers
 }
@@ -76,14 +74,4 @@ func (c *Client) Close() error {
 		c.closeConnections()
 	}
 	return nil
-}
-
-// observeTimestamp makes later snapshots include timestamp, whichever node serves them.
-func (c *Client) observeTimestamp(timestamp Timestamp) {
-	for {
-		latest := c.latestTimestamp.Load()
-		if int64(timestamp) <= latest || c.latestTimestamp.CompareAndSwap(latest, int64(timestamp)) {
-			return
-		}
-	}
 }

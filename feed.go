@@ -16,7 +16,7 @@ var (
 	// ErrCursorExpired reports that a change after the cursor is no longer retained.
 	ErrCursorExpired error = &Error{Code: CodeInvalidArgument, Reason: changefeed.ReasonCursorExpired, Message: "cursor expired"}
 	// ErrCursorInvalid reports a cursor that is malformed, or that belongs to other topics, another partition or another
-	// cluster. A restored cluster is another cluster.
+	// cluster. A restored cluster is another cluster. It also reports one that is past the point from which a forced recovery continued.
 	ErrCursorInvalid error = &Error{Code: CodeInvalidArgument, Reason: changefeed.ReasonCursorInvalid, Message: "cursor invalid"}
 )
 
@@ -98,7 +98,7 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest, topics ...st
 
 func decodeFeedPage(encoded *changefeed.Page, filter changefeed.Filter) FeedPage {
 	page := FeedPage{HasMore: encoded.HasMore, filter: filter,
-		origin: changefeed.Page{Instance: encoded.Instance}}
+		origin: changefeed.Page{Generation: encoded.Generation}}
 	page.Cursor = page.formatCursor(encoded.Next)
 	var topic string
 	for coordinator, change := range encoded.IterateChanges() {

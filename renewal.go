@@ -64,7 +64,7 @@ func (c *Client) GetOutcome(ctx context.Context, handle Handle) (Outcome, Timest
 	if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		return OutcomeUnknown, 0, err
 	}
-	c.observeTimestamp(Timestamp(response.Timestamp))
+	c.latestTimestamp.observeResponse(&response)
 	return Outcome(response.Outcome), Timestamp(response.Timestamp), nil
 }
 

@@ -81,11 +81,7 @@ func (c *Client) newRunRequest(procedure string, arguments []byte, settings *run
 		return request, txerror.New(CodeInvalidArgument, "WithManualRenewal applies only to Client.Begin")
 	}
 	if settings.isSnapshot {
-		minTimestamp := settings.minTimestamp
-		if settings.maxStaleness == 0 {
-			minTimestamp = max(minTimestamp, Timestamp(c.latestTimestamp.Load()))
-		}
-		request.Kind, request.MinTimestamp, request.MaxStaleness = protocol.RequestRunSnapshot, clock.Timestamp(minTimestamp), settings.maxStaleness
+		request.Kind, request.MinTimestamp, request.MaxStaleness = protocol.RequestRunSnapshot, clock.Timestamp(settings.minTimestamp), settings.maxStaleness
 	}
 	if settings.hasIdempotencyKey {
 		if err := idempotency.WrapRequest(&request, settings.idempotencyKey); err != nil {
@@ -112,11 +108,11 @@ func (c *Client) runRequest(ctx context.Context, request protocol.Request, setti
 			// Until an attempt may have committed, a new ID avoids an unavailable shard.
 			request.Attempt.RunID = drawRunID(nodeapi.GetRetryClock(ctx))
 		}
-		response := c.dispatcher.Dispatch(ctx, request)
+		response := c.dispatchRun(ctx, &request)
 		hasTimestamp := response.Err == nil || response.Outcome == protocol.OutcomeRecorded
 		settings.recordAttempt(retries.failureCount+1, Timestamp(response.Timestamp), hasTimestamp)
 		if hasTimestamp {
-			c.observeTimestamp(Timestamp(response.Timestamp))
+			c.latestTimestamp.observeResponse(&response)
 		}
 		if response.Err == nil {
 			return response.Result, nil
@@ -151,6 +147,24 @@ func drawRunID(retryClock nodeapi.RetryClock) (runID [16]byte) {
 	binary.LittleEndian.PutUint64(runID[:], uint64(retryClock.DrawJitter(math.MaxInt64)))
 	binary.LittleEndian.PutUint64(runID[8:], uint64(retryClock.DrawJitter(math.MaxInt64)))
 	return runID
+}
+
+// dispatchRun makes a snapshot without a maximum staleness include c.latestTimestamp. It sends the snapshot again if a node
+// has refused such a timestamp of an earlier generation.
+func (c *Client) dispatchRun(ctx context.Context, request *protocol.Request) protocol.Response {
+	if request.Kind != protocol.RequestRunSnapshot || request.MaxStaleness != 0 {
+		return c.dispatcher.Dispatch(ctx, *request)
+	}
+	for {
+		latest, generation := c.latestTimestamp.getTimestamp()
+		bounded := *request
+		bounded.MinTimestamp = max(request.MinTimestamp, latest)
+		response := c.dispatcher.Dispatch(ctx, bounded)
+		if response.Err == nil || response.Generation <= generation || latest <= request.MinTimestamp {
+			return response
+		}
+		c.latestTimestamp.observeGeneration(response.Generation)
+	}
 }
 
 // RunTransaction runs body in an interactive transaction and commits it if body returns nil. It

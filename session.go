@@ -223,7 +223,7 @@ func (s *Session) sendCommit(ctx context.Context, unknownErr error) (Timestamp, 
 	response, err := s.sendUntilDecided(ctx, request, commitTimeout, unknownErr)
 	switch {
 	case err == nil:
-		s.recordCommit(Timestamp(response.Timestamp))
+		s.recordCommit(&response)
 		return Timestamp(response.Timestamp), nil
 	case response.Outcome == protocol.OutcomeAborted:
 		s.cancel(protocol.ConvertCommitFailure(response.Err))
@@ -285,7 +285,7 @@ func (s *Session) sendAbort(ctx context.Context) error {
 	case err != nil:
 		return err
 	case response.Outcome == protocol.OutcomeCommitted:
-		s.recordCommit(Timestamp(response.Timestamp))
+		s.recordCommit(&response)
 		return ErrAlreadyCommitted
 	default:
 		s.recordAbort(cause)

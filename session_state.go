@@ -3,6 +3,7 @@ package fencetx
 import (
 	"cmp"
 
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
 
@@ -131,9 +132,9 @@ func (s *Session) recordAbort(cause error) {
 	})
 }
 
-func (s *Session) recordCommit(timestamp Timestamp) {
-	s.client.observeTimestamp(timestamp)
-	s.updateState(func(state *sessionState) { state.markCommitted(timestamp) })
+func (s *Session) recordCommit(response *protocol.Response) {
+	s.client.latestTimestamp.observeResponse(response)
+	s.updateState(func(state *sessionState) { state.markCommitted(Timestamp(response.Timestamp)) })
 	s.stopOperations(ErrAlreadyCommitted)
 }
 

@@ -41,7 +41,7 @@ func (p backupPoint) isBefore(other backupPoint) bool {
 	case p.BaseID == other.ID:
 		return false
 	case p.Instance == other.Instance && p.LegacyID == other.LegacyID && (p.Instance != 0 || hasSameNumber):
-		return p.Timestamp < other.Timestamp
+		return p.IsBefore(other.Header)
 	default:
 		// Timestamps start again in a restored cluster, and the commands' clocks may differ.
 		return p.CreatedAt.Before(other.CreatedAt) && (hasSameNumber || p.Timestamp < other.Timestamp)

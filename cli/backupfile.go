@@ -65,7 +65,7 @@ func (s backupStorage) writeBackup(ctx context.Context, command *cobra.Command, 
 	}
 	write := func(output io.Writer) error { return s.keys.recipients.WriteBackup(output, writePlaintext) }
 	if s.bucket != nil {
-		err = s.bucket.WriteObject(ctx, plan.path, write, func() (string, error) { return s.findReplacedVersion(ctx, plan.path, summary.Header) })
+		err = s.bucket.WriteObject(ctx, plan.path, write, func() (string, error) { return s.findReplacedVersion(ctx, command, plan.path, summary.Header) })
 		if errors.Is(err, objectstore.ErrReplaced) {
 			err = fmt.Errorf("%s: %w", s.describePath(plan.path), errFileReplaced)
 		}
@@ -120,12 +120,17 @@ func (s backupStorage) prepareReplacement(ctx context.Context, command *cobra.Co
 	if err := durablefile.CreateLink(path, keptPath); err != nil {
 		return fmt.Errorf("move %s away, because it may have commits that this cluster lacks: %w", path, err)
 	}
-	command.PrintErrf("warning: %s stays as %s, because it may be of another cluster, and this one was not restored from it\n", path, keptPath)
+	warnOfKeptBackup(command, path, keptPath)
 	return nil
 }
 
+func warnOfKeptBackup(command *cobra.Command, path, keptPath string) {
+	command.PrintErrf("warning: %s stays as %s, because it may have commits that a forced recovery or a restore has left out of this cluster\n", path, keptPath)
+}
+
 // findReplacedVersion returns the version of the object key if next may replace it, or "" if there is no such object.
-func (s backupStorage) findReplacedVersion(ctx context.Context, key string, next backup.Header) (_ string, err error) {
+// If the object has commits which next may lack, it gets a copy.
+func (s backupStorage) findReplacedVersion(ctx context.Context, command *cobra.Command, key string, next backup.Header) (_ string, err error) {
 	object, err := s.bucket.OpenObject(ctx, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
@@ -135,10 +140,27 @@ func (s backupStorage) findReplacedVersion(ctx context.Context, key string, next
 	defer func() { err = errors.Join(err, object.Close()) }()
 	keptID, err := s.checkReplacement(object, next)
 	if err == nil && keptID != "" {
-		err = WithExitCode(fmt.Errorf("backup %s stays, because it may have commits that this cluster lacks; choose another name", keptID), ExitUsage)
+		if err = s.copyObject(ctx, object, key+"."+keptID); err == nil {
+			warnOfKeptBackup(command, s.describePath(key), s.describePath(key+"."+keptID))
+		}
 	}
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", s.describePath(key), err)
 	}
 	return object.Version, nil
+}
+
+// copyObject keeps an existing object key, which an earlier command has written whole.
+func (s backupStorage) copyObject(ctx context.Context, source io.ReadSeeker, key string) error {
+	if _, err := source.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	err := s.bucket.WriteObject(ctx, key, func(output io.Writer) error {
+		_, err := io.Copy(output, source)
+		return err
+	}, func() (string, error) { return "", nil })
+	if errors.Is(err, objectstore.ErrReplaced) {
+		return nil
+	}
+	return err
 }

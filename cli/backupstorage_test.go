@@ -70,6 +70,22 @@ func TestEncryptedBackupsInObjectStorage(t *testing.T) {
 	requireOutput(t, cluster, ExitFailure, "s3://backups/new.backup", "backup", "s3://"+objectstoretest.Bucket+"/new.backup")
 }
 
+// The target is restored from an earlier backup than the one that it replaces.
+func TestReplacedObjectKeepsMissingCommits(t *testing.T) {
+	objectstoretest.Start(t)
+	earlier, latest := filepath.Join(t.TempDir(), "earlier.backup"), "s3://"+objectstoretest.Bucket+"/cluster.backup"
+	source := startEmptyCluster(t)
+	putRecord(t, source, "kept")
+	runAtCluster(t, source, 0, "backup", earlier)
+	putRecord(t, source, "lost")
+	replacedID := strings.Fields(runAtCluster(t, source, 0, "backup", latest))[2]
+	target := startEmptyCluster(t)
+	runAtCluster(t, target, 0, "restore", earlier)
+	runAtCluster(t, target, 0, "backup", latest)
+	requireOutput(t, target, 0, " 1 records", "restore", "--check", latest)
+	requireOutput(t, target, 0, " 2 records", "restore", "--check", latest+"."+replacedID)
+}
+
 func TestEncryptedBackupsInFiles(t *testing.T) {
 	directory := t.TempDir()
 	t.Chdir(directory)

@@ -39,7 +39,7 @@ func (e *Engine) resolveInstance() {
 func (e *Engine) publishInstance() {
 	for _, executor := range e.lockExecutors() {
 		if id := e.instance.Own; id.IsValid() {
-			executor.env.Instance, executor.env.Generation = id.Nonce, e.generation.Nonce
+			executor.env.Instance, executor.env.Generation, executor.env.GenerationCounter = id.Nonce, e.generation.Nonce, e.generation.Counter
 		}
 	}
 	e.unlockExecutors()

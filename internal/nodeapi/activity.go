@@ -14,6 +14,7 @@ import (
 type Activity interface {
 	GetContext() context.Context
 	GetShard() ident.GroupID
+	GetGeneration() (counter, nonce uint64)
 	Access(ctx context.Context, shard ident.GroupID, operation protocol.Operation) (protocol.Value, error)
 	StartCalls(calls []Call) []Child
 	ReadPage(query *protocol.Query) (protocol.Page, error)

@@ -174,4 +174,6 @@ type Response struct {
 	Ended     []Ended
 	// Deadline is Settings.Deadline, in the responses to RequestBegin and RequestRenew.
 	Deadline time.Duration
+	// Generation is the counter of the generation of the client's node, in that node's responses to other requests.
+	Generation uint64
 }

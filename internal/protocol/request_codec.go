@@ -109,7 +109,8 @@ func AppendResponse(w *wire.Writer, response *Response) {
 	w.PutInt(int64(response.Timestamp))
 	w.PutInt(int64(response.Age))
 	w.PutByte(byte(response.Outcome))
-	w.PutInt(int64(response.Deadline))
+	// No response has both.
+	w.PutInt(cmp.Or(int64(response.Deadline), -int64(response.Generation)))
 	var causes causeLimiter
 	wire.PutList(w, response.Ended, func(w *wire.Writer, ended Ended) {
 		w.PutUint32(uint32(ended.Index))
@@ -126,6 +127,9 @@ func AppendResponse(w *wire.Writer, response *Response) {
 func ReadResponse(r *wire.Reader) Response {
 	response := Response{Err: GetError(r), Result: r.GetBytes(), Value: GetValue(r), Timestamp: clock.Timestamp(r.GetInt()),
 		Age: clock.Timestamp(r.GetInt()), Outcome: Outcome(r.GetByte()), Deadline: time.Duration(r.GetInt())}
+	if response.Deadline < 0 {
+		response.Deadline, response.Generation = 0, uint64(-response.Deadline)
+	}
 	response.Ended = wire.GetList(r, func(r *wire.Reader) Ended {
 		return Ended{Index: int(r.GetUint32()), Outcome: Outcome(r.GetByte()), Cause: GetError(r)}
 	})

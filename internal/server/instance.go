@@ -12,6 +12,21 @@ import (
 // instanceHeader has the decimal nonce of the instance that a client expects, or anyInstance, and in a response the node's.
 const instanceHeader, anyInstance = "Fencetx-Instance", "0"
 
+// generationHeader has the decimal counter of the node's generation, in each response that has instanceHeader.
+const generationHeader = "Fencetx-Generation"
+
+// addGeneration returns a done that sets protocol.Response.Generation.
+func (s *Server) addGeneration(kind protocol.RequestKind, done func(protocol.Response)) func(protocol.Response) {
+	counter := s.lifecycle.GetState().Generation.Counter
+	if counter == 0 || kind == protocol.RequestBegin || kind == protocol.RequestRenew {
+		return done
+	}
+	return func(response protocol.Response) {
+		response.Generation = counter
+		done(response)
+	}
+}
+
 // GetInstance returns the cluster instance of the node's data directory.
 func (s *Server) GetInstance() *rpc.Instance { return s.instance.Load() }
 
@@ -36,5 +51,6 @@ func (s *Server) checkInstance(writer http.ResponseWriter, request *http.Request
 		return protocol.NewClusterReplacedError(s.config.Name)
 	}
 	writer.Header().Set(instanceHeader, actual)
+	writer.Header().Set(generationHeader, strconv.FormatUint(s.lifecycle.GetState().Generation.Counter, 10))
 	return nil
 }

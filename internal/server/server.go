@@ -305,7 +305,7 @@ func (s *Server) Submit(request *protocol.Request, done func(protocol.Response))
 		done(protocol.Response{Err: err, Age: request.Age})
 		return ticket
 	}
-	return current.Submit(request, done)
+	return current.Submit(request, s.addGeneration(request.Kind, done))
 }
 
 // Cancel abandons a submitted request. Its done function still runs.

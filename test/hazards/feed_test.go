@@ -309,3 +309,29 @@ func TestCursorOfEarlierInstance(t *testing.T) {
 	s.waitUntilSettled()
 	c.requireError(changefeed.ReasonCursorInvalid)
 }
+
+// The consumer behind has read only what the recovered A has, and the consumer ahead has read more.
+func TestCursorPassesRecoveredCommits(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withCheckpoints)
+	behind, ahead := &consumer{s: s}, &consumer{s: s}
+	s.commitEvent(nodeA, "kept", 0)
+	behind.requireKeys("kept")
+	s.runFor(stepTimeout)
+	s.crashNode(nodeQ)
+	s.runFor(stepTimeout)
+	s.commitEvent(nodeA, "lost", 0)
+	ahead.requireKeys("kept", "lost")
+	s.crashNode(nodeA)
+	s.crashNode(nodeP)
+	s.cluster.GetNode(nodeQ).Start()
+	s.runFor(stepTimeout)
+	s.recoverAt(nodeQ)
+	s.runFor(progressTimeout)
+	s.commitEvent(nodeB, "new", 0)
+	// The start of the generation must outlast the log entry and the leader.
+	s.restartShardsAfterCommit()
+	ahead.requireError(changefeed.ReasonCursorInvalid)
+	behind.requireKeys("kept", "new")
+	s.commitEvent(nodeB, "later", 0)
+	behind.requireKeys("kept", "new", "later")
+}

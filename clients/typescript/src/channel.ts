@@ -4,8 +4,8 @@ import type { UnaryResponse } from "@connectrpc/connect";
 import { loadCredentials, type CredentialOptions } from "./credentials.js";
 import { Endpoint, type Attempt } from "./endpoint.js";
 import { FencetxError, isFencetxError, timeoutReason } from "./errors.js";
-import { KeepAliveResponseSchema } from "./gen/fencetx/freight/v1/freight_pb.js";
-import { Outcome, RenewResponseSchema } from "./gen/fencetx/v1/transaction_pb.js";
+import { KeepAliveResponseSchema, QuoteRequestSchema } from "./gen/fencetx/freight/v1/freight_pb.js";
+import { Outcome, RenewResponseSchema, SnapshotSchema } from "./gen/fencetx/v1/transaction_pb.js";
 import { copyRequest } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
@@ -21,6 +21,7 @@ export interface ClientOptions extends CredentialOptions {
 /** A node refuses a request whose header names another instance of the cluster. It answers any other with its own. */
 const instanceHeader = "Fencetx-Instance";
 const anyInstance = "0";
+const generationHeader = "Fencetx-Generation";
 const mayRepeatHeader = "Fencetx-May-Repeat";
 /** A larger burst in one task of the event loop would delay pings and renewals. */
 const maxStartsPerTask = 64;
@@ -31,6 +32,15 @@ function hasUnreachableCoordinator(message: unknown): boolean {
     return message.failures.some(({ outcome }) => outcome === Outcome.OPEN);
   }
   return isMessage(message, KeepAliveResponseSchema) && message.unreachable.length > 0;
+}
+
+/** raiseMinTimestamp returns a copy of request if that is a snapshot without a maximum staleness, whose bound is below minTimestamp. */
+function raiseMinTimestamp<Request extends object>(request: Request, minTimestamp: bigint): Request {
+  const bounds: unknown = "snapshot" in request ? request.snapshot : request;
+  if (!(isMessage(bounds, SnapshotSchema) || isMessage(bounds, QuoteRequestSchema)) || bounds.maxStalenessMs !== 0 || bounds.minTimestamp >= minTimestamp) {
+    return request;
+  }
+  return "snapshot" in request ? { ...request, snapshot: { ...bounds, minTimestamp } } : { ...request, minTimestamp };
 }
 
 function sortByPreference(endpoints: Endpoint[]): Endpoint[] {
@@ -48,6 +58,8 @@ export class Channel {
   readonly #startQueue: (() => void)[] = [];
   #isClosed = false;
   #latestTimestamp = 0n;
+  /** The counter of the generation of #latestTimestamp. A forced recovery starts another, and may set the clock back. */
+  #generation = 0;
   /** That of the first successful response. Timestamps and handles are valid only there. */
   #instance: string | null = null;
 
@@ -82,7 +94,9 @@ export class Channel {
     attempt: Attempt,
     sendProxied?: () => Promise<UnaryResponse<I, O>>,
   ): Promise<UnaryResponse<I, O>> {
-    const request = copyRequest(method.input, input);
+    const original = copyRequest(method.input, input);
+    const generation = this.#generation;
+    const request = raiseMinTimestamp(original, this.#latestTimestamp);
     const queueTime = performance.now();
     const start = ["renew", "keepAlive"].includes(method.localName) ? undefined : this.#scheduleStart();
     if (start !== undefined) {
@@ -117,11 +131,18 @@ export class Channel {
         }
         const response = await endpoint.sendRequest(transport, method, request, { ...getRemainingAttempt(), headers });
         this.#instance ??= response.header.get(instanceHeader);
+        this.#setGeneration(Number(response.header.get(generationHeader) ?? this.#generation));
         if (hasUnreachableCoordinator(response.message)) {
           endpoint.startBackoff();
         }
         return response;
       } catch (error) {
+        // A node that a recovery has left out refuses requests with its earlier generation.
+        this.#setGeneration(Math.max(this.#generation, error instanceof FencetxError ? Number(error.metadata.get(generationHeader)) : 0));
+        const remainingMs = Math.ceil(attempt.timeoutMs - (performance.now() - now));
+        if (request !== original && this.#generation > generation && remainingMs > 0) {
+          return this.sendRequest(method, original, { ...attempt, timeoutMs: remainingMs }, sendProxied);
+        }
         // Such a request has not run, and the next node may belong to the right instance.
         isSent &&= !isFencetxError(error, "unauthenticated", "cluster_replaced");
         if (!attempt.signal?.aborted && (!isSent || isFencetxError(error, "unavailable") || isFencetxError(error, "outcome_unknown"))) {
@@ -151,6 +172,13 @@ export class Channel {
     this.#isClosed = true;
     for (const endpoint of [...this.#endpoints, ...this.#spareEndpoints]) {
       endpoint.closeConnection();
+    }
+  }
+
+  #setGeneration(generation: number): void {
+    if (generation !== this.#generation && Number.isSafeInteger(generation)) {
+      this.#generation = generation;
+      this.#latestTimestamp = 0n;
     }
   }
 

@@ -223,7 +223,7 @@ export class Client {
   }
 
   #createSnapshot(options: SnapshotOptions): Snapshot {
-    return create(SnapshotSchema, { minTimestamp: this.getMinTimestamp(options), maxStalenessMs: options.maxStalenessMs });
+    return create(SnapshotSchema, { minTimestamp: options.minTimestamp, maxStalenessMs: options.maxStalenessMs });
   }
 
   /** #sendWithClaim adds the handle of a new transaction to a run. The first copy that reaches a node ends it, and no other copy runs. */

@@ -6,7 +6,7 @@ import type { Client } from "./client.js";
 import { freightPolicies, type MethodName } from "./freightpolicy.js";
 import { FreightService } from "./gen/fencetx/freight/v1/freight_pb.js";
 import { addWaitToTimeout } from "./retry.js";
-import { copyRequest, newFieldError, type MessageCheck } from "./validation.js";
+import { newFieldError, type MessageCheck } from "./validation.js";
 
 export * from "./gen/fencetx/freight/v1/freight_pb.js";
 
@@ -41,8 +41,7 @@ export function createFreightClient(client: Client): FreightClient {
     adjustInventory: (request, options) => service.adjustInventory(request, options).then(observeCommit),
     readChanges: (request, options = {}) => service.readChanges(request, addWaitToTimeout(options, request.waitMs)),
     quote: async (request, options) => {
-      const copy = copyRequest(FreightService.method.quote.input, request, checkRequiredNumber);
-      const response = await service.quote({ ...copy, minTimestamp: client.getMinTimestamp(request) }, options);
+      const response = await service.quote(request, options);
       client.observeTimestamp(response.timestamp);
       return response;
     },

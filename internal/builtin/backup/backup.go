@@ -103,6 +103,7 @@ func (c Cluster) newHeader(ctx context.Context, snapshot *scan.Snapshot, base *b
 	createdAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Millisecond)
 	header, err := c.readIdentity(ctx, snapshot)
 	header.ID, header.BaseID, header.Timestamp, header.CreatedAt = rand.Text(), base.header.ID, int64(snapshot.GetTimestamp()), createdAt
+	header.Generation, header.GenerationNonce = snapshot.GetGeneration()
 	if err == nil && header.getIdentity() == legacyNonce {
 		header.LegacyID, err = c.ensureLegacyID(ctx)
 	}

@@ -56,6 +56,10 @@ type Header struct {
 	// Instance and InstanceCreatedAt identify the cluster. They are zero if its release did not report them.
 	Instance          uint64    `json:"instance,omitempty,string"`
 	InstanceCreatedAt time.Time `json:"instanceCreatedAt,omitzero"`
+	// Generation and GenerationNonce are the counter and the nonce of the snapshot's generation, within which timestamps
+	// ascend. They are zero before the first forced recovery, and in a backup of an earlier release.
+	Generation      uint64 `json:"generation,omitempty"`
+	GenerationNonce uint64 `json:"generationNonce,omitempty,string"`
 	// RestoredID names the backup from which the cluster was restored, if any.
 	RestoredID string `json:"restoredId,omitempty"`
 	// LegacyID is random, and tells apart the clusters with the instance legacyNonce. It is zero in a backup of an earlier release.

@@ -65,6 +65,15 @@ func (h Header) hasSameInstance(previous Header) bool {
 	return !hasClockRestarted && !h.InstanceCreatedAt.After(previous.CreatedAt)
 }
 
+func (h Header) hasSameGeneration(other Header) bool {
+	return h.Generation == other.Generation && h.GenerationNonce == other.GenerationNonce
+}
+
+// IsBefore reports whether h has an earlier snapshot than other, which is of the same cluster.
+func (h Header) IsBefore(other Header) bool {
+	return cmp.Or(cmp.Compare(h.Generation, other.Generation), cmp.Compare(h.Timestamp, other.Timestamp)) < 0
+}
+
 // isRestoredSuccessor reports whether a restore may have made h's cluster the replacement of previous's.
 func (h Header) isRestoredSuccessor(previous Header) bool {
 	lineage, previousLineage := h.getLineage(), previous.getLineage()
@@ -87,7 +96,10 @@ func (h Header) isRestoredSuccessor(previous Header) bool {
 func (h Header) CheckSuccessor(previous Header) error {
 	createdAt := previous.CreatedAt.Format(time.RFC3339)
 	switch isSame := h.hasSameInstance(previous); {
-	case isSame && h.Timestamp < previous.Timestamp:
+	case isSame && !h.hasSameGeneration(previous) && h.Generation <= previous.Generation:
+		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because it follows a forced recovery (generation %d) in which the nodes of "+
+			"this snapshot (generation %d) took no part; back up the side that continues, or choose another path", previous.ID, createdAt, previous.Generation, h.Generation)
+	case isSame && h.IsBefore(previous):
 		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because its timestamp %d is later than this snapshot's %d",
 			previous.ID, createdAt, previous.Timestamp, h.Timestamp)
 	case !isSame && !h.isRestoredSuccessor(previous):
@@ -107,7 +119,11 @@ func (h Header) AssumeRestoredFrom(empty Header) Header {
 
 // IncludesCommits reports whether h, which has passed CheckSuccessor, is known to have every commit of previous.
 func (h Header) IncludesCommits(previous Header) bool {
-	return previous.getIdentity() > legacyNonce && h.getIdentity() == previous.getIdentity() || h.RestoredID == previous.ID
+	if previous.getIdentity() > legacyNonce && h.getIdentity() == previous.getIdentity() {
+		return h.hasSameGeneration(previous)
+	}
+	// A recovery since the restore may have lost restored records.
+	return h.RestoredID == previous.ID && h.Generation == 0
 }
 
 // checkIncrement is CheckSuccessor for the next backup of a chain. An earlier release records no ancestors in a restore, so

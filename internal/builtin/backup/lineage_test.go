@@ -90,3 +90,21 @@ func TestChainCompletesPartialAncestors(t *testing.T) {
 		}
 	}
 }
+
+func TestOmittedGenerationReplacesBackup(t *testing.T) {
+	previous := Header{ID: "previous", Instance: 7, Generation: 1, GenerationNonce: 11, Timestamp: 100}
+	for name, test := range map[string]struct {
+		next        Header
+		isSuccessor bool
+	}{
+		"the side that the recovery left out": {Header{Instance: 7, Timestamp: 200}, false},
+		"another recovery":                    {Header{Instance: 7, Generation: 1, GenerationNonce: 12, Timestamp: 200}, false},
+		"an earlier snapshot":                 {Header{Instance: 7, Generation: 1, GenerationNonce: 11, Timestamp: 50}, false},
+		"a later snapshot":                    {Header{Instance: 7, Generation: 1, GenerationNonce: 11, Timestamp: 200}, true},
+		"a later recovery":                    {Header{Instance: 7, Generation: 2, GenerationNonce: 13, Timestamp: 50}, true},
+	} {
+		if err := test.next.CheckSuccessor(previous); (err == nil) != test.isSuccessor {
+			t.Errorf("%s: CheckSuccessor returns %v, expected a success: %t", name, err, test.isSuccessor)
+		}
+	}
+}

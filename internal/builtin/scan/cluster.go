@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // OpenCluster pins every record of the cluster. It fails if layout lacks a site that exists at the
@@ -46,17 +47,34 @@ func (s *Snapshot) checkSites(ctx context.Context, layout *topology.Topology) er
 	return nil
 }
 
+// GetGeneration returns the counter and the nonce of the generation of a snapshot of the whole cluster. Both are 0
+// before the first forced recovery, and if the node's release does not report them.
+func (s *Snapshot) GetGeneration() (counter, nonce uint64) {
+	r := wire.Reader{Data: s.pinResult}
+	return r.GetUint(), r.GetFixed()
+}
+
 // NewCheckedProcedure returns RunProcedure with a check that the pin of a whole cluster names every shard of getLayout.
+// The result of such a pin has the node's generation.
 func NewCheckedProcedure(getLayout func() *topology.Topology) func(nodeapi.Activity, []byte) ([]byte, error) {
 	return func(a nodeapi.Activity, arguments []byte) ([]byte, error) {
 		q, err := decodeRequest(arguments)
-		if err == nil && (q.action == actionPin || q.action == actionPinIncomplete) && q.prefix == "" && len(q.shards) > 0 {
-			err = checkShards(getLayout(), q.shards)
-		}
 		if err != nil {
 			return nil, err
 		}
-		return RunProcedure(a, arguments)
+		if q.action != actionPin && q.action != actionPinIncomplete || q.prefix != "" || len(q.shards) == 0 {
+			return RunProcedure(a, arguments)
+		}
+		if err := checkShards(getLayout(), q.shards); err != nil {
+			return nil, err
+		}
+		var w wire.Writer
+		if counter, nonce := a.GetGeneration(); counter > 0 {
+			w.PutUint(counter)
+			w.PutFixed(nonce)
+		}
+		_, err = RunProcedure(a, arguments)
+		return w.Data, err
 	}
 }
 

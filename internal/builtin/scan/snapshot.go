@@ -32,6 +32,8 @@ type Snapshot struct {
 	shards       []protocol.Owner
 	stopRenewals context.CancelFunc
 	renewals     sync.WaitGroup
+	// pinResult is that of the request that has pinned the views.
+	pinResult []byte
 }
 
 // Open pins keyRange and renews its views until Close. It fails with protocol.ErrWrongShard if a shard has another epoch.
@@ -41,12 +43,14 @@ func Open(ctx context.Context, run Runner, keyRange Range) (*Snapshot, error) {
 
 func pinViews(ctx context.Context, run Runner, keyRange Range, pin action) (*Snapshot, error) {
 	s := &Snapshot{run: run, view: protocol.ViewID{Token: rand.Uint64()}, shards: keyRange.Shards}
-	_, timestamp, err := s.runRequest(ctx, request{action: pin, prefix: keyRange.Prefix, shards: s.shards})
+	result, timestamp, err := s.runRequest(ctx, request{action: pin, prefix: keyRange.Prefix, shards: s.shards})
 	if err != nil {
 		s.maintainViews(context.Background(), actionClose)
 		return nil, convertStaleMap(err)
 	}
-	return AdoptViews(run, protocol.ViewID{Token: s.view.Token, Timestamp: timestamp}, s.shards), nil
+	s = AdoptViews(run, protocol.ViewID{Token: s.view.Token, Timestamp: timestamp}, s.shards)
+	s.pinResult = result
+	return s, nil
 }
 
 // AdoptViews renews until Close the views that another procedure has pinned at shards.

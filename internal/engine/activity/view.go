@@ -20,6 +20,14 @@ func (a *Activity) NewViewID() protocol.ViewID {
 	return protocol.ViewID{Token: r.env.Random.Uint64(), Timestamp: a.tree.age}
 }
 
+// GetGeneration returns the counter and the nonce of the generation in which a runs.
+func (a *Activity) GetGeneration() (counter, nonce uint64) {
+	r := a.tree.runtime
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.env.GenerationCounter, r.env.Generation
+}
+
 // runAtLeader runs step under the mutex, after the fence check, on the leader of the hosting shard.
 func (a *Activity) runAtLeader(step func(leader *shard.Leader) *txerror.Error) *txerror.Error {
 	t := a.tree

@@ -140,6 +140,7 @@ func (l *Leader) startServing(raftTerm uint32) {
 	l.env.Clock.MergeDurable(replica.promised)
 	l.feed = feed.NewServer(l.env, replica.group, replica.changes, l.batcher)
 	l.batcher.BeginRecord(recordTick)
+	l.feed.LogGeneration(max(replica.closed, replica.promised))
 	l.logLosses()
 	l.restartStreams()
 }

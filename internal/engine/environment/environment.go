@@ -49,6 +49,8 @@ type Environment struct {
 	Instance uint64
 	// Generation is the nonce of the node's generation, or 0 like Instance.
 	Generation uint64
+	// GenerationCounter is the counter of that generation.
+	GenerationCounter uint64
 	// PlannedLosses has the losses in the node's plan, by group. It never changes.
 	PlannedLosses map[ident.GroupID]gap.PlannedLosses
 	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.

@@ -34,6 +34,8 @@ const (
 	recordAnnouncement
 	// recordSegments has a checkpoint's index of segments and its open segment.
 	recordSegments
+	// recordGeneration is a generationStart.
+	recordGeneration
 )
 
 const (
@@ -68,6 +70,8 @@ type Log struct {
 	// The last checkpoint that has begun has the segments in [storedStart, storedEnd).
 	storedStart, storedEnd uint64
 	announced              []ident.GroupID
+	// generations has those after generation 0 in which the coordinator has had a leader, oldest first.
+	generations []generationStart
 }
 
 // NewLog returns an empty log whose checkpointed segments are in records.
@@ -119,6 +123,8 @@ func (l *Log) ApplyRecord(kind byte, r *wire.Reader) {
 		if !slices.Contains(l.announced, coordinator) {
 			l.announced = append(l.announced, coordinator)
 		}
+	case recordGeneration:
+		l.generations = append(l.generations, generationStart{nonce: r.GetFixed(), timestamp: protocol.GetTimestamp(r)})
 	case recordSegments:
 		l.restoreSegments(r)
 	default:
@@ -153,6 +159,10 @@ func (l *Log) BeginCheckpoint(w *wire.Writer) iter.Seq[storage.Write] {
 	for _, coordinator := range l.announced {
 		w.PutByte(recordAnnouncement)
 		protocol.PutGroup(w, coordinator)
+	}
+	for _, start := range l.generations {
+		w.PutByte(recordGeneration)
+		putGenerationStart(w, start)
 	}
 	if l.lastChange == 0 {
 		return nil

@@ -24,6 +24,8 @@ const (
 type readerKey struct {
 	filter   string
 	position changefeed.Position
+	// generation is the nonce of that in which the consumer has reached position.
+	generation uint64
 }
 
 // Merger answers the RequestReadFeed of one node's clients. It needs no state between two pages, but keeps a
@@ -75,14 +77,15 @@ func (p *PageRequest) Cancel() {
 func (m *Merger) ReadPage(arguments []byte, done func(protocol.Response)) *PageRequest {
 	request := &PageRequest{done: done}
 	query, err := changefeed.ParseQuery(arguments)
+	var generation uint64
 	if err == nil {
-		request.start, err = m.resolveStart(&query)
+		generation, request.start, err = m.resolveStart(&query)
 	}
 	if err == nil && query.Cursor == "" && m.refuseStart(query.After, done) {
 		return request
 	}
 	if err == nil {
-		request.reader, err = m.acquireReader(&query.Filter, request.start)
+		request.reader, err = m.acquireReader(&query.Filter, generation, request.start)
 	}
 	if err != nil {
 		done(protocol.Response{Err: err})
@@ -94,20 +97,20 @@ func (m *Merger) ReadPage(arguments []byte, done func(protocol.Response)) *PageR
 	return request
 }
 
-// resolveStart returns the position after which query reads. Its timestamp is 0 for the oldest retained change.
-func (m *Merger) resolveStart(query *changefeed.Query) (start changefeed.Position, err *txerror.Error) {
+// resolveStart returns the position after which query reads, and its generation. Its timestamp is 0 for the oldest retained change.
+func (m *Merger) resolveStart(query *changefeed.Query) (generation uint64, start changefeed.Position, err *txerror.Error) {
 	env := m.env
 	if env.Instance == 0 || !env.Clock.IsConfirmed() && query.After > env.Clock.GetNow() {
-		return start, txerror.New(txerror.Unavailable, "node %s has not recovered since its start", env.Topology.GetNode(env.Self).Name)
+		return 0, start, txerror.New(txerror.Unavailable, "node %s has not recovered since its start", env.Topology.GetNode(env.Self).Name)
 	}
 	if query.Cursor != "" {
-		return changefeed.ParseCursor(env.Instance, &query.Filter, query.Cursor)
+		return changefeed.ParseCursor(&query.Filter, query.Cursor)
 	}
-	return changefeed.GetPositionAfter(query.After), nil
+	return env.Generation, changefeed.GetPositionAfter(query.After), nil
 }
 
-func (m *Merger) acquireReader(filter *changefeed.Filter, start changefeed.Position) (*reader, *txerror.Error) {
-	key := readerKey{filter: string(filter.Encode()), position: start}
+func (m *Merger) acquireReader(filter *changefeed.Filter, generation uint64, start changefeed.Position) (*reader, *txerror.Error) {
+	key := readerKey{filter: string(filter.Encode()), position: start, generation: generation}
 	if r := m.idleByKey[key]; r != nil {
 		delete(m.idleByKey, key)
 		return r, nil

@@ -183,6 +183,8 @@ func (r *reader) mergeChanges(resolved clock.Timestamp) (isFull bool) {
 
 func (r *reader) sendPage(hasMore bool) {
 	m, request := r.merger, r.request
+	// Every coordinator has answered, and so has accepted the cursor.
+	r.generation = m.env.Generation
 	if hasMore && r.err == nil {
 		// The next batches arrive while the consumer handles this page.
 		r.sendFetches()
@@ -198,7 +200,7 @@ func (r *reader) sendPage(hasMore bool) {
 		r.closeReader(nil)
 	}
 	m.env.Counters.FeedEvents += uint64(request.eventCount)
-	page := changefeed.Page{Instance: m.env.Instance, Next: r.position, HasMore: hasMore, Changes: request.changes}
+	page := changefeed.Page{Generation: r.generation, Next: r.position, HasMore: hasMore, Changes: request.changes}
 	request.done(protocol.Response{Result: page.Encode()})
 }
 

@@ -30,6 +30,10 @@ func (s *Server) answerRequest(request *serverRequest, closed clock.Timestamp) (
 		request.done(protocol.Response{})
 		return true
 	}
+	if err := s.checkGeneration(fetch); err != nil {
+		request.done(protocol.Response{Err: err})
+		return true
+	}
 	if fetch.MaySkipExpired && request.scannedBytes == 0 {
 		fetch.After = max(fetch.After, log.getLastBefore(s.findRetained(s.env.Settings.FeedRetention, s.env.Settings.FeedRetentionBytes)))
 		request.through = fetch.After

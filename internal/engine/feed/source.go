@@ -108,6 +108,9 @@ func (r *reader) sendFetch(s *source) {
 	round := r.round
 	fetch := changefeed.Fetch{Filter: r.filter, After: max(s.through, r.position.GetLastTimestamp(s.coordinator)),
 		MaySkipExpired: r.isStartOpen && s.through == 0, MaxBytes: s.batchBytes}
+	if fetch.Generation = r.generation; s.through != 0 {
+		fetch.Generation = r.merger.env.Generation
+	}
 	request := &protocol.Request{Kind: protocol.RequestFetchChanges, Arguments: fetch.Encode()}
 	r.merger.submit(s.coordinator, request, func(response protocol.Response) {
 		if !r.link.IsLinked() {
@@ -125,7 +128,7 @@ func (r *reader) sendFetch(s *source) {
 // addBatch handles the response to a fetch of round for the changes above after.
 func (r *reader) addBatch(s *source, round uint64, after clock.Timestamp, response *protocol.Response) *txerror.Error {
 	if err := response.Err; err != nil {
-		if err.Reason == changefeed.ReasonCursorExpired {
+		if err.Reason == changefeed.ReasonCursorExpired || err.Reason == changefeed.ReasonCursorInvalid {
 			return err
 		}
 		return r.newStallError(s, err.Message)

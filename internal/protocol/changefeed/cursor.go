@@ -14,7 +14,7 @@ import (
 const (
 	// ReasonCursorExpired means that a change after the cursor is no longer retained.
 	ReasonCursorExpired = "cursor_expired"
-	// ReasonCursorInvalid means that the cursor is malformed, or belongs to another cluster instance or filter.
+	// ReasonCursorInvalid means that the cursor is malformed, or belongs to another history of the cluster or another filter.
 	ReasonCursorInvalid = "cursor_invalid"
 )
 
@@ -30,9 +30,10 @@ func NewCursorError(reason, format string, arguments ...any) *txerror.Error {
 
 // cursorFields is followed in a cursor by the result of hashFilter, and the CRC-32 of both.
 type cursorFields struct {
-	Version  byte
-	Instance uint64
-	Position Position
+	Version byte
+	// Generation is Page.Generation. Before cluster version 9 it was that of generation 0.
+	Generation uint64
+	Position   Position
 }
 
 func (f *cursorFields) hashFilter(filter *Filter) []byte {
@@ -45,7 +46,7 @@ func (f *cursorFields) hashFilter(filter *Filter) []byte {
 
 // FormatCursor returns the cursor from which a reader with filter continues after position.
 func (p *Page) FormatCursor(filter *Filter, position Position) string {
-	fields := cursorFields{Version: digestVersion, Instance: p.Instance, Position: position}
+	fields := cursorFields{Version: digestVersion, Generation: p.Generation, Position: position}
 	return fields.formatText(fields.hashFilter(filter))
 }
 
@@ -56,7 +57,7 @@ func (f *cursorFields) formatText(filterHash []byte) string {
 }
 
 // ParseCursor is the inverse of Page.FormatCursor.
-func ParseCursor(instance uint64, filter *Filter, cursor string) (Position, *txerror.Error) {
+func ParseCursor(filter *Filter, cursor string) (generation uint64, _ Position, _ *txerror.Error) {
 	var fields cursorFields
 	var offset int
 	data, err := base64.RawURLEncoding.DecodeString(cursor)
@@ -66,12 +67,10 @@ func ParseCursor(instance uint64, filter *Filter, cursor string) (Position, *txe
 	filterHash, isKnownVersion := data[offset:max(offset, len(data)-crc32.Size)], fields.Version == checksumVersion || fields.Version == digestVersion
 	switch {
 	case err != nil || !isKnownVersion || fields.formatText(filterHash) != cursor || fields.Position.Timestamp <= 0:
-		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q is malformed", cursor)
-	case fields.Instance != instance:
-		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q belongs to another cluster, or precedes a restore", cursor)
+		return 0, Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q is malformed", cursor)
 	case !bytes.Equal(filterHash, fields.hashFilter(filter)):
-		return Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q was returned for other topics, or not for partition %d of %d",
+		return 0, Position{}, NewCursorError(ReasonCursorInvalid, "cursor %.64q was returned for other topics, or not for partition %d of %d",
 			cursor, filter.Partition, max(filter.PartitionCount, 1))
 	}
-	return fields.Position, nil
+	return fields.Generation, fields.Position, nil
 }

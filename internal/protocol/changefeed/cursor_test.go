@@ -8,9 +8,9 @@ import (
 func TestCursorOfVersion1IsParsed(t *testing.T) {
 	const version1Length = 39
 	filter, position := NewFilter([]string{"orders"}, 0, 1), Position{Timestamp: 5, Coordinator: 2}
-	fields := cursorFields{Version: checksumVersion, Instance: 7, Position: position}
+	fields := cursorFields{Version: checksumVersion, Generation: 7, Position: position}
 	cursor := fields.formatText(fields.hashFilter(&filter))
-	if parsed, err := ParseCursor(7, &filter, cursor); err != nil || parsed != position || len(cursor) != version1Length {
+	if generation, parsed, err := ParseCursor(&filter, cursor); err != nil || generation != 7 || parsed != position || len(cursor) != version1Length {
 		t.Errorf("cursor %q has the position %v with error %v, expected %v", cursor, parsed, err, position)
 	}
 }

@@ -70,7 +70,8 @@ func ParseQuery(data []byte) (Query, *txerror.Error) {
 
 // Page is the Result of a protocol.RequestReadFeed.
 type Page struct {
-	Instance uint64
+	// Generation is the nonce of the node's generation. That of generation 0 is the instance's.
+	Generation uint64
 	// Next is at least the position of the last change.
 	Next    Position
 	HasMore bool
@@ -81,7 +82,7 @@ type Page struct {
 // Encode returns the input of ReadPage.
 func (p *Page) Encode() []byte {
 	var w wire.Writer
-	w.PutFixed(p.Instance)
+	w.PutFixed(p.Generation)
 	protocol.PutTimestamp(&w, p.Next.Timestamp)
 	protocol.PutGroup(&w, p.Next.Coordinator)
 	w.PutBool(p.HasMore)
@@ -91,7 +92,7 @@ func (p *Page) Encode() []byte {
 
 // ReadPage decodes a page that aliases the input.
 func ReadPage(r *wire.Reader) Page {
-	return Page{Instance: r.GetFixed(), Next: Position{Timestamp: protocol.GetTimestamp(r), Coordinator: protocol.GetGroup(r)},
+	return Page{Generation: r.GetFixed(), Next: Position{Timestamp: protocol.GetTimestamp(r), Coordinator: protocol.GetGroup(r)},
 		HasMore: r.GetBool(), Changes: r.GetBytes()}
 }
 
@@ -111,6 +112,8 @@ func (p *Page) IterateChanges() iter.Seq2[ident.GroupID, Change] {
 type Fetch struct {
 	Filter
 	After clock.Timestamp
+	// Generation is the nonce of the generation in which the reader has reached After.
+	Generation uint64
 	// MaySkipExpired raises After to the start of the retention period, in place of an error.
 	MaySkipExpired bool
 	// MaxBytes is the size of Batch.Changes above which no change is added.
@@ -121,6 +124,7 @@ type Fetch struct {
 func (f *Fetch) Encode() []byte {
 	w := wire.Writer{Data: f.Filter.Encode()}
 	protocol.PutTimestamp(&w, f.After)
+	w.PutFixed(f.Generation)
 	w.PutBool(f.MaySkipExpired)
 	w.PutUint32(uint32(f.MaxBytes))
 	return w.Data
@@ -128,7 +132,8 @@ func (f *Fetch) Encode() []byte {
 
 // ReadFetch decodes a fetch.
 func ReadFetch(r *wire.Reader) Fetch {
-	return Fetch{Filter: readFilter(r), After: protocol.GetTimestamp(r), MaySkipExpired: r.GetBool(), MaxBytes: int(r.GetUint32())}
+	return Fetch{Filter: readFilter(r), After: protocol.GetTimestamp(r), Generation: r.GetFixed(),
+		MaySkipExpired: r.GetBool(), MaxBytes: int(r.GetUint32())}
 }
 
 // Batch answers a Fetch with all selected changes of one coordinator whose timestamps are in (After, Through].

@@ -1,0 +1,55 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/txerror"
+)
+
+// A forced recovery may shorten a coordinator's log, and later changes then get timestamps that a cursor has passed. So a
+// cursor names its generation, and each coordinator logs the timestamp at which each later generation has continued it.
+
+// generationStart says that every change of the generation with nonce is above timestamp.
+type generationStart struct {
+	nonce     uint64
+	timestamp clock.Timestamp
+}
+
+func putGenerationStart(w *wire.Writer, start generationStart) {
+	w.PutFixed(start.nonce)
+	protocol.PutTimestamp(w, start.timestamp)
+}
+
+func (l *Log) findGeneration(nonce uint64) int {
+	return slices.IndexFunc(l.generations, func(start generationStart) bool { return start.nonce == nonce })
+}
+
+// LogGeneration precedes a leader's first decision, all of which are above closed. Generation 0 has the instance's nonce, and no record.
+func (s *Server) LogGeneration(closed clock.Timestamp) {
+	if nonce := s.env.Generation; nonce != s.env.Instance && s.log.findGeneration(nonce) < 0 {
+		putGenerationStart(s.batcher.BeginRecord(recordGeneration), generationStart{nonce: nonce, timestamp: closed})
+	}
+}
+
+// checkGeneration returns an error unless every change of a later generation than that of fetch follows fetch.After.
+func (s *Server) checkGeneration(fetch *changefeed.Fetch) *txerror.Error {
+	if fetch.Generation == s.env.Generation {
+		return nil
+	}
+	index := s.log.findGeneration(fetch.Generation)
+	if index < 0 && fetch.Generation != s.env.Instance {
+		return changefeed.NewCursorError(changefeed.ReasonCursorInvalid,
+			"the cursor belongs to another cluster, precedes a restore, or is of a generation that coordinator %s does not continue", s.getName())
+	}
+	for _, start := range s.log.generations[index+1:] {
+		if fetch.After > start.timestamp {
+			return changefeed.NewCursorError(changefeed.ReasonCursorInvalid, "the cursor has reached timestamp %d, "+
+				"and a forced recovery has since continued coordinator %s from timestamp %d", fetch.After, s.getName(), start.timestamp)
+		}
+	}
+	return nil
+}
