@@ -198,6 +198,9 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Partial transactions lay in no gap](bug-114-partial-transactions-outside-gaps.md)
 - [Damage to a node's descriptors applied an old plan again](bug-115-old-plan-removes-replica.md)
 - [An export lacked commits, and `discard` deleted their only copy](bug-116-incomplete-export.md)
+- [The backup after a forced recovery destroyed the one with the lost commits](bug-117-backup-after-recovery.md)
+- [Cursors and clients kept timestamps that a forced recovery had taken back](bug-118-timestamps-after-recovery.md)
+- [A forced recovery left the shards with different states of a restore](bug-119-restore-across-recovery.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)

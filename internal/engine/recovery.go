@@ -113,6 +113,7 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 		if status.IsCheckpointDamaged {
 			replica.HasData = !status.IsCheckpointLost
 		}
+		replica.RestoreMarker = e.getRestoreMarker(status.Group)
 		report.Groups[status.Group-1].Replica = replica
 		report.AwaitedNodes = append(report.AwaitedNodes, e.progress.GetStatus(status.Group).AwaitedWitnesses...)
 	}

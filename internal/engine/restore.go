@@ -36,6 +36,7 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 	e.initHealth(&config)
 	e.initLinks(&config, state)
 	e.addExecutors(&config)
+	e.setUnfinishedRestores(plan)
 	e.peers = peers.NewSelection(config.Topology, config.Self)
 	e.setTopology(newest)
 	if err := e.openHost(&config, durable, plan); err != nil {

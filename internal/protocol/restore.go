@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/galloway-freight/fencetx/txerror"
+import (
+	"slices"
+
+	"github.com/galloway-freight/fencetx/txerror"
+)
 
 const (
 	// RestoreProcedure and ScanProcedure are the only procedures that a shard with an unfinished restore runs.
@@ -41,6 +45,16 @@ const (
 type RestoreMarker struct {
 	State    RestoreState
 	BackupID string
+}
+
+// SelectLatestMarker returns the one of markers whose restore has advanced furthest, or the zero value.
+func SelectLatestMarker(markers []RestoreMarker) RestoreMarker {
+	for _, state := range [...]RestoreState{RestoreFinished, RestoreStarted, RestorePrepared} {
+		if index := slices.IndexFunc(markers, func(m RestoreMarker) bool { return m.State == state }); index >= 0 {
+			return markers[index]
+		}
+	}
+	return RestoreMarker{}
 }
 
 // DecodeRestoreMarker is the inverse of EncodeValue.

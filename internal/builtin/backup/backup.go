@@ -47,11 +47,11 @@ func (c Cluster) pinRecords(ctx context.Context, open func(context.Context, scan
 	return snapshot, err
 }
 
-// visitRecords calls visit for the records of snapshot that belong in a backup, with the site of their shard.
-func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, visit func(site string, records []protocol.Record) error) error {
+// visitRecords calls visit for the records of snapshot that belong in a backup and in the shards of marker, with the site of their shard.
+func (c Cluster) visitRecords(ctx context.Context, snapshot *scan.Snapshot, marker clusterMarker, visit func(site string, records []protocol.Record) error) error {
 	return snapshot.VisitPages(ctx, func(shard ident.GroupID, records []protocol.Record) error {
 		records = slices.DeleteFunc(records, func(record protocol.Record) bool { return record.Key.Space == protocol.SpaceMetadata })
-		if len(records) == 0 {
+		if len(records) == 0 || !marker.includesShard(shard) {
 			return nil
 		}
 		layout := c.GetLayout()
@@ -80,7 +80,7 @@ func (c Cluster) Write(ctx context.Context, output io.Writer, baseChain []io.Rea
 		return Summary{}, err
 	}
 	var readCount int64
-	err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
+	err = c.visitRecords(ctx, snapshot, clusterMarker{}, func(site string, records []protocol.Record) error {
 		readCount += int64(len(records))
 		c.OnProgress(PhaseRead, readCount, -1)
 		records = base.removeUnchanged(site, records)

@@ -115,7 +115,7 @@ func (c Cluster) readIdentity(ctx context.Context, snapshot *scan.Snapshot) (h H
 		}
 		h.LegacyID = decodeIdentity(data)
 	}
-	marker, err := c.readMarker(ctx, snapshot)
+	marker, err := readShardMarker(ctx, snapshot, locateMarker(c.GetLayout()))
 	if err == nil && marker.State == protocol.RestoreFinished {
 		h.RestoredID = marker.BackupID
 		var data []byte

@@ -59,7 +59,8 @@ func getOwner(site string, key protocol.Key) string {
 }
 
 // Restore writes the records at the end of chain into an empty cluster, or into one that has an unfinished
-// restore of the same backup. It reads chain twice.
+// restore of the same backup. It reads chain twice. If a forced recovery has undone the end of a restore at some shards,
+// it writes only those.
 func (c Cluster) Restore(ctx context.Context, chain []io.ReadSeeker) (Summary, error) {
 	offsets := make([]int64, len(chain))
 	for index, input := range chain {
@@ -69,27 +70,28 @@ func (c Cluster) Restore(ctx context.Context, chain []io.ReadSeeker) (Summary, e
 			return Summary{}, err
 		}
 	}
-	summary, expected, err := c.checkInput(ctx, chain)
+	summary, err := c.checkInput(ctx, chain)
 	for index := 0; index < len(chain) && err == nil; index++ {
 		_, err = chain[index].Seek(offsets[index], io.SeekStart)
 	}
-	var state protocol.RestoreState
+	var marker clusterMarker
 	if err == nil {
-		state, err = c.checkTarget(ctx, summary.ID)
+		marker, err = c.checkTarget(ctx, summary.ID)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing was changed", err)
 	}
 	// Without a marker, the cluster stays ready for a backup that has records.
-	if summary.RecordCount == 0 && state == protocol.RestoreAbsent {
+	if summary.RecordCount == 0 && marker.State == protocol.RestoreAbsent {
 		return summary, nil
 	}
 	err = c.startRestore(ctx, summary.ID)
-	if err == nil {
+	if err == nil && marker.includesShard(locateMarker(c.GetLayout())) {
 		err = c.recordAncestors(ctx, summary.Header)
 	}
+	var expected digest
 	if err == nil {
-		err = c.writeRecords(ctx, chain, summary)
+		expected, err = c.writeRecords(ctx, chain, summary, marker)
 	}
 	if err == nil {
 		err = retryScan(func() error { return c.compareRecords(ctx, summary.ID, expected) })
@@ -114,8 +116,8 @@ func retryScan(runScan func() error) error {
 	}
 }
 
-func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (summary Summary, content digest, err error) {
-	summary, err = decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
+func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (Summary, error) {
+	return decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
 		if c.GetLayout().FindSite(site) == nil && slices.ContainsFunc(records, func(record protocol.Record) bool { return getOwner(site, record.Key) != "" }) {
 			// A snapshot opens only if the layout has every site of the cluster.
 			snapshot, err := c.pinRecords(ctx, scan.OpenIncompleteCluster)
@@ -127,55 +129,48 @@ func (c Cluster) checkInput(ctx context.Context, chain []io.ReadSeeker) (summary
 				return txerror.New(txerror.InvalidArgument, "the backup has records of site %.64q, which is not a site of this cluster", site)
 			}
 		}
-		content.addRecords(site, records)
 		c.OnProgress(PhaseCheck, done.RecordCount, -1)
 		return ctx.Err()
 	})
-	return summary, content, err
 }
 
 // openSnapshot pins every record, and returns the snapshot and its restore marker.
-func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, protocol.RestoreMarker, error) {
+func (c Cluster) openSnapshot(ctx context.Context) (*scan.Snapshot, clusterMarker, error) {
 	snapshot, err := c.pinRecords(ctx, scan.OpenIncompleteCluster)
 	if err != nil {
-		return nil, protocol.RestoreMarker{}, err
+		return nil, clusterMarker{}, err
 	}
-	current, err := c.readMarker(ctx, snapshot)
+	current, err := readClusterMarker(ctx, snapshot)
 	if err != nil {
 		snapshot.Close()
-		return nil, protocol.RestoreMarker{}, err
+		return nil, clusterMarker{}, err
 	}
 	return snapshot, current, nil
 }
 
-func (c Cluster) readMarker(ctx context.Context, snapshot *scan.Snapshot) (protocol.RestoreMarker, error) {
-	data, err := readValue(ctx, snapshot, locateMarker(c.GetLayout()), protocol.RestoreKey)
-	return protocol.DecodeRestoreMarker(protocol.Value{Bytes: data}), err
-}
-
-// checkTarget returns the state that it has found. It withdraws a prepared restore if an application wrote before the
+// checkTarget returns the marker that it has found. It withdraws a prepared restore if an application wrote before the
 // cluster was closed to it.
-func (c Cluster) checkTarget(ctx context.Context, backupID string) (state protocol.RestoreState, _ error) {
+func (c Cluster) checkTarget(ctx context.Context, backupID string) (marker clusterMarker, _ error) {
 	err := retryScan(func() error {
 		snapshot, current, err := c.openSnapshot(ctx)
 		if err != nil {
 			return err
 		}
 		defer snapshot.Close()
-		if state = current.State; state != protocol.RestoreAbsent {
-			if err := checkUnfinished(current, backupID); err != nil || state == protocol.RestoreStarted {
+		if marker = current; marker.State != protocol.RestoreAbsent {
+			if err := checkUnfinished(marker.RestoreMarker, backupID); err != nil || marker.State == protocol.RestoreStarted {
 				return err
 			}
 		}
-		err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
+		err = c.visitRecords(ctx, snapshot, marker, func(site string, records []protocol.Record) error {
 			return newTargetNotEmpty("the cluster is not empty: a shard of site %s has the record %.64q", site, records[0].Key.Name)
 		})
-		if state == protocol.RestorePrepared && errors.Is(err, ErrTargetNotEmpty) {
+		if marker.State == protocol.RestorePrepared && errors.Is(err, ErrTargetNotEmpty) {
 			return cmp.Or(c.setMarker(ctx, protocol.RestoreAbsent, backupID), err)
 		}
 		return err
 	})
-	return state, err
+	return marker, err
 }
 
 // startRestore closes the cluster to applications, and checks that it is still empty.
@@ -201,10 +196,16 @@ func (c Cluster) setMarker(ctx context.Context, state protocol.RestoreState, bac
 	return nil
 }
 
-func (c Cluster) writeRecords(ctx context.Context, chain []io.ReadSeeker, summary Summary) error {
+// writeRecords writes the records that belong in the shards of marker, and returns their digest.
+func (c Cluster) writeRecords(ctx context.Context, chain []io.ReadSeeker, summary Summary, marker clusterMarker) (written digest, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBatches)
 	_, readErr := decodeChain(chain, func(done Summary, site string, records []protocol.Record) error {
+		if len(marker.reopenedShards) > 0 {
+			layout := c.GetLayout()
+			records = slices.DeleteFunc(records, func(record protocol.Record) bool { return !marker.includesShard(locateRecord(layout, site, record)) })
+		}
+		written.addRecords(site, records)
 		for batch := range slices.Chunk(records, batchLength) {
 			group.Go(func() error {
 				// The ID is the one just read, so the marker refuses an input that was replaced after the check.
@@ -215,10 +216,7 @@ func (c Cluster) writeRecords(ctx context.Context, chain []io.ReadSeeker, summar
 		c.OnProgress(PhaseWrite, done.RecordCount, summary.RecordCount)
 		return ctx.Err()
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return readErr
+	return written, cmp.Or(group.Wait(), readErr)
 }
 
 // compareRecords reads the cluster back.
@@ -229,11 +227,11 @@ func (c Cluster) compareRecords(ctx context.Context, backupID string, expected d
 	}
 	defer snapshot.Close()
 	// Applications may have written since a concurrent restore finished.
-	if err := checkUnfinished(current, backupID); err != nil {
+	if err := checkUnfinished(current.RestoreMarker, backupID); err != nil {
 		return err
 	}
 	var actual digest
-	err = c.visitRecords(ctx, snapshot, func(site string, records []protocol.Record) error {
+	err = c.visitRecords(ctx, snapshot, current, func(site string, records []protocol.Record) error {
 		actual.addRecords(site, records)
 		c.OnProgress(PhaseCompare, actual.recordCount, expected.recordCount)
 		return nil

@@ -51,6 +51,8 @@ type GroupPlan struct {
 	Assumed []ident.NodeID `json:",omitempty"`
 	// IsCheckpointDamaged reports that records of any age may be lost.
 	IsCheckpointDamaged bool `json:",omitzero"`
+	// UnfinishedRestore is the backup's ID for a shard that must stay closed if it has lost its restore marker.
+	UnfinishedRestore string `json:",omitzero"`
 	// LoggedAt is the last wall clock reading in the source's log, in Unix seconds, or 0. It only informs the operator.
 	LoggedAt int64
 	// Loss is the latest evidence of entries that the source lacks, or zero.

@@ -43,6 +43,7 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 		}
 	}
 	plan.inheritGroups(previous)
+	plan.keepShardsClosed(layout, reports)
 	// Overlapping commands that compute the same plan start the same generation. The tokens make the nonce random.
 	digest := sha256.Sum256(plan.encodeJSON())
 	plan.Generation.Nonce = binary.BigEndian.Uint64(digest[:]) | 1

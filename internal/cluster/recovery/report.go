@@ -14,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -80,6 +81,8 @@ type Replica struct {
 	// LoggedDescriptors are in the log, and may have been committed.
 	LoggedDescriptors []topology.Descriptor `json:",omitempty"`
 	lossdetection.LogSummary
+	// RestoreMarker is that of a shard, as of the entries that are known to be committed.
+	RestoreMarker protocol.RestoreMarker `json:",omitzero"`
 	// MayLackEntries reports a replica that is blank or has a damaged log, and so may lack entries that it acknowledged.
 	MayLackEntries      bool
 	IsCheckpointDamaged bool

@@ -26,7 +26,7 @@ type restoreGate struct {
 	incompleteUntil clock.Timestamp
 }
 
-// GetRestoreMarker returns the marker as of the last applied entry.
+// GetRestoreMarker returns the marker as of the last applied entry or, if there is none, that of a forced recovery's plan.
 func (s *Replica) GetRestoreMarker() (protocol.RestoreMarker, error) {
 	gate := &s.store.gate
 	if !gate.isLoaded {
@@ -36,7 +36,20 @@ func (s *Replica) GetRestoreMarker() (protocol.RestoreMarker, error) {
 		}
 		gate.marker, gate.isLoaded = protocol.DecodeRestoreMarker(value), true
 	}
+	if backupID := s.env.UnfinishedRestores[s.group]; backupID != "" && gate.marker.State == protocol.RestoreAbsent {
+		return protocol.RestoreMarker{State: protocol.RestoreStarted, BackupID: backupID}, nil
+	}
 	return gate.marker, nil
+}
+
+// logPlannedMarker stores the marker of the plan, which later members of the group may not have.
+func (l *Leader) logPlannedMarker() {
+	if l.env.UnfinishedRestores[l.replica.group] == "" {
+		return
+	}
+	if marker, err := l.replica.GetRestoreMarker(); err == nil && marker != l.replica.store.gate.marker {
+		putRecordWrite(l.batcher.BeginRecords(), protocol.RestoreKey, marker.EncodeValue())
+	}
 }
 
 // CheckRestoreGate returns the error with which call must be refused because of a restore, or nil.

@@ -142,6 +142,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.table.IsExpired, l.table.IsBelowPendingFloor = l.isExpired, l.isBelowPendingFloor
 	l.continuePredecessor()
 	l.beginGapChecks()
+	l.logPlannedMarker()
 	l.beginSplitRole()
 	l.beginRestoration()
 	return l
