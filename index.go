@@ -28,7 +28,8 @@ func NewIndex(name string) *Index {
 // affinity. It panics if the name is registered. Network clients may read it if they may read all those records.
 //
 // extract calls emit for each term of one record. It must be fast, safe for concurrent use, and depend only on its
-// arguments, which it must neither modify nor retain. If its results change, the index needs a new name.
+// arguments, which it must neither modify nor retain. If its results change, the index needs a new name. While it panics
+// for a record, a read that reaches that record fails with CodeInternal.
 func (x *Index) Register(registry *Registry, prefix string, extract func(name, value []byte, emit func(term []byte))) {
 	if registry.policy.FindIndex(x.name) != nil {
 		panic(fmt.Sprintf("fencetx: index %q is already registered", x.name))

@@ -6,7 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
-// listDamage describes each replica that is damaged or whose records are disputed.
+// listDamage describes each replica that is damaged or whose records are disputed, and each shard that fails reads of an index.
 func listDamage(nodes []*adminv1.NodeStatus) (problems []string) {
 	for _, node := range nodes {
 		for _, replica := range node.Replicas {
@@ -16,6 +16,10 @@ func listDamage(nodes []*adminv1.NodeStatus) (problems []string) {
 			}
 			if replica.Damage != "" {
 				problems = append(problems, fmt.Sprintf("%s is damaged (%s); %s", subject, replica.Damage, remedy))
+			}
+			if replica.IndexFailure != "" && replica.Leader == node.Name {
+				problems = append(problems, fmt.Sprintf("%s fails reads of an index, because %s; change or delete that record, "+
+					"or correct the function and rename the index", replica.Group, replica.IndexFailure))
 			}
 			if replica.IsDigestDisputed {
 				problems = append(problems, subject+" has other records than another replica, and no quorum confirms them")

@@ -26,6 +26,8 @@ type DataStatus struct {
 	UnfinishedRestore string
 	// ShardsAwaitingTopology has the shards for which shard.Replica.AwaitsTopology holds.
 	ShardsAwaitingTopology []ident.GroupID
+	// IndexFailures has the result of shard.Replica.GetIndexFailure for each shard that has one.
+	IndexFailures map[ident.GroupID]string
 }
 
 func (e *Engine) addDataStatus(status *Status) {
@@ -53,6 +55,12 @@ func (e *Executor) addRestoreStatus(status *Status) {
 		status.IsReady = status.IsReady && !replica.HasFailedLeader()
 		if replica.AwaitsTopology() {
 			status.IsReady, status.ShardsAwaitingTopology = false, append(status.ShardsAwaitingTopology, replica.GetGroup())
+		}
+		if failure := replica.GetIndexFailure(); failure != "" {
+			if status.IndexFailures == nil {
+				status.IndexFailures = map[ident.GroupID]string{}
+			}
+			status.IndexFailures[replica.GetGroup()] = failure
 		}
 		marker, err := replica.GetRestoreMarker()
 		if err == nil && marker.IsUnfinished() && slices.Contains(e.env.Topology.GetGroup(replica.GetGroup()).Replicas, e.env.Self) {

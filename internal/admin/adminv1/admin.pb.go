@@ -1187,6 +1187,8 @@ type ReplicaStatus struct {
 	IsHandingOver bool `protobuf:"varint,52,opt,name=is_handing_over,json=isHandingOver,proto3" json:"is_handing_over,omitempty"`
 	// The replica waits for the recover command, because a quorum of its group's voters have lost their data.
 	HasBlankQuorum bool `protobuf:"varint,54,opt,name=has_blank_quorum,json=hasBlankQuorum,proto3" json:"has_blank_quorum,omitempty"`
+	// Empty unless the function of an index panics for a record of the shard. It names one such record.
+	IndexFailure string `protobuf:"bytes,105,opt,name=index_failure,json=indexFailure,proto3" json:"index_failure,omitempty"`
 	// The term of the last leader in the log that served, or else of the last entry.
 	LastTerm uint64 `protobuf:"varint,60,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The state machine's entries in last_term; 0 if damage hides their number.
@@ -1359,6 +1361,13 @@ func (x *ReplicaStatus) GetHasBlankQuorum() bool {
 		return x.HasBlankQuorum
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetIndexFailure() string {
+	if x != nil {
+		return x.IndexFailure
+	}
+	return ""
 }
 
 func (x *ReplicaStatus) GetLastTerm() uint64 {
@@ -3078,7 +3087,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xee\b\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\x93\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3099,7 +3108,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\vwait_reason\x183 \x01(\tR\n" +
 	"waitReason\x12&\n" +
 	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12(\n" +
-	"\x10has_blank_quorum\x186 \x01(\bR\x0ehasBlankQuorum\x12\x1b\n" +
+	"\x10has_blank_quorum\x186 \x01(\bR\x0ehasBlankQuorum\x12#\n" +
+	"\rindex_failure\x18i \x01(\tR\findexFailure\x12\x1b\n" +
 	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +

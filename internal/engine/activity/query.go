@@ -110,10 +110,14 @@ func (a *Activity) readCandidates(read *shard.IndexRead, query *protocol.Query) 
 		if err == nil {
 			record.Value, err = a.readRecord(key, query)
 		}
+		hasTerm := false
+		if err == nil {
+			hasTerm, err = read.HasTerm(record)
+		}
 		switch {
 		case err != nil:
 			return protocol.Page{}, err
-		case read.HasTerm(record):
+		case hasTerm:
 			page.AddRecord(query, record)
 		default:
 			staleCount++

@@ -95,7 +95,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 			for number := range batches {
 				switch writes := s.generateWrites(); design {
 				case "segments":
-					batches[number] = benchmarkSet.ExtendCheckpoint(slices.Values(writes), s)
+					batches[number] = benchmarkSet.ExtendCheckpoint(slices.Values(writes), s, &FailureStatus{})
 				case "key-per-term":
 					batches[number] = slices.Values(addKeyPerTerm(writes))
 				default:
@@ -119,7 +119,7 @@ func BenchmarkCandidates(b *testing.B) {
 	s, checkpointCount := openBenchmarkStore(b), 0
 	for _, targetCount := range []int{1, 10, 84} {
 		for ; checkpointCount < targetCount; checkpointCount++ {
-			s.commitWrites(benchmarkSet.ExtendCheckpoint(slices.Values(s.generateWrites()), s))
+			s.commitWrites(benchmarkSet.ExtendCheckpoint(slices.Values(s.generateWrites()), s, &FailureStatus{}))
 		}
 		for _, rank := range []uint32{0, 100} {
 			query := &protocol.Query{Index: "terms", Term: string(binary.BigEndian.AppendUint32(nil, 40*rank)), Limit: 10}

@@ -24,8 +24,8 @@ type Checkpoint interface {
 }
 
 // ExtendCheckpoint returns changes, which lead from previous to the next checkpoint, followed by the writes that keep the
-// indexes complete. All work happens in the iteration, and so on the store's goroutine.
-func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpoint) iter.Seq[storage.Write] {
+// indexes complete. All work happens in the iteration, and so on the store's goroutine. Its end updates status.
+func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpoint, status *FailureStatus) iter.Seq[storage.Write] {
 	return func(yield func(storage.Write) bool) {
 		u := update{builder: s.NewBuilder(), budget: defaultBudget}
 		u.openCheckpoint(previous)
@@ -37,6 +37,7 @@ func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpo
 			}
 		}
 		u.yieldWrites(yield)
+		u.failed.updateStatus(status)
 	}
 }
 
@@ -47,6 +48,7 @@ type update struct {
 	budget  scanBudget
 	// previous is nil if the state cannot be read.
 	previous storage.Iterator
+	failed   failedRecords
 }
 
 func (u *update) openCheckpoint(previous Checkpoint) {
@@ -55,6 +57,7 @@ func (u *update) openCheckpoint(previous Checkpoint) {
 		return
 	}
 	u.previous, u.state = iterator, readState(iterator)
+	u.failed = u.builder.set.findFailedRecords(iterator, u.state)
 	if iterator.GetError() != nil {
 		u.closeCheckpoint()
 	}
@@ -77,6 +80,10 @@ func (u *update) addChange(write storage.Write) {
 	u.budget.keyCount++
 	u.budget.byteCount += len(write.Value)
 	u.addRecord(write.Key, write.Value, &u.removalCount)
+	u.failed.removeRecord(write.Key)
+	if u.builder.failure != nil {
+		u.failed.addRecord(write.Key, u.builder.failure)
+	}
 }
 
 // addRecord increments termlessCount for a record without a term.

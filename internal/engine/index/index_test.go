@@ -48,6 +48,7 @@ type fixture struct {
 	disk         *memdisk.Disk
 	values       map[protocol.Key]string
 	isUnreadable bool
+	failure      FailureStatus
 }
 
 func newFixture(t *testing.T, budgetKeyCount int) *fixture {
@@ -69,7 +70,7 @@ func (f *fixture) writeCheckpoint(set *Set, changes map[protocol.Key]string) {
 	for _, key := range slices.SortedFunc(maps.Keys(changes), protocol.CompareKeys) {
 		f.values[key], writes = changes[key], append(writes, encodeWrite(key, changes[key]))
 	}
-	f.disk.GetStore().Commit(storage.Batch{DeferredWrites: set.ExtendCheckpoint(slices.Values(writes), f)})
+	f.disk.GetStore().Commit(storage.Batch{DeferredWrites: set.ExtendCheckpoint(slices.Values(writes), f, &f.failure)})
 	f.disk.CompleteStore()
 }
 
@@ -90,7 +91,7 @@ func (f *fixture) checkTerm(x *Index, term string) (candidateCount int, _ error)
 		candidates = append(candidates, key)
 	}
 	for key, value := range f.values {
-		if _, isFound := slices.BinarySearchFunc(candidates, key, query.CompareKeys); !isFound && x.Covers(key) && strings.Contains(value, term) {
+		if _, isFound := slices.BinarySearchFunc(candidates, key, query.CompareKeys); !isFound && x.Covers(key) && strings.ContainsAny(value, term+"!") {
 			f.Fatalf("index %q lacks record %q with the term %q", x.Name, key.Name, term)
 		}
 	}
@@ -195,22 +196,52 @@ func checkStaleEntries(t *testing.T, replacement string) {
 	}
 }
 
-func TestPanicOfExtractAffectsOnlyItsRecord(t *testing.T) {
+func TestFailedRecordIsCandidateOfEveryTerm(t *testing.T) {
 	f, set := newFixture(t, 1000), newTestSet("a")
 	changes := generateChanges(10, "x")
 	maps.Copy(changes, generateChanges(2, "!"))
 	f.writeCheckpoint(set, changes)
-	if count, err := f.checkTerm(set.indexes[0], "x"); count != 8 {
-		t.Errorf("the term has %d candidates with error %v, expected 8", count, err)
+	for term, expectedCount := range map[string]int{"x": 10, "y": 2} {
+		if count, err := f.checkTerm(set.indexes[0], term); count != expectedCount {
+			t.Errorf("term %q has %d candidates with error %v, expected %d", term, count, err, expectedCount)
+		}
+	}
+	// A restart loses the status.
+	f.failure.description.Store(nil)
+	f.writeCheckpoint(set, generateChanges(1, "x"))
+	if description := f.failure.GetDescription(); !strings.Contains(description, `record "a1": planned panic`) {
+		t.Errorf("the failure is %q, expected the remaining record", description)
+	}
+	f.writeCheckpoint(set, generateChanges(2, ""))
+	if description := f.failure.GetDescription(); description != "" {
+		t.Errorf("the failure is %q after the deletion of its record", description)
+	}
+}
+
+func TestSegmentsOfVersion1AreRebuilt(t *testing.T) {
+	f, set := newFixture(t, 1000), newTestSet("a")
+	// These are the segments that version 1 had for a record whose function panics.
+	withoutTerms := NewSet([]protocol.IndexDefinition{{Name: "a", Prefix: "a", Extract: func(_, _ []byte, _ func([]byte)) {}}}, nil)
+	f.writeCheckpoint(&withoutTerms, generateChanges(2, "!"))
+	checkpoint, _ := f.NewIterator(storage.KeyRange{})
+	stored := slices.Clone(readValue(checkpoint, stateKey))
+	_ = checkpoint.Close()
+	stored[0] = 1
+	f.disk.GetStore().Commit(storage.Batch{DeferredWrites: slices.Values([]storage.Write{{Key: stateKey, Value: stored}})})
+	f.disk.CompleteStore()
+	for range 2 {
+		if count, err := f.checkTerm(set.indexes[0], "x"); count != 2 {
+			t.Errorf("the term has %d candidates with error %v, expected 2", count, err)
+		}
+		f.writeCheckpoint(set, nil)
 	}
 }
 
 func TestHashIsStableAndSeparatesSimilarTerms(t *testing.T) {
 	const termCount = 200_000
-	hashes := map[[2]uint16]bool{}
+	hashes := map[termHash]bool{}
 	for number := range termCount {
-		bucket, fingerprint := hashTerm(1, fmt.Appendf(nil, "site-%02d/V%d", number%40, number/40))
-		hashes[[2]uint16{bucket, fingerprint}] = true
+		hashes[hashTerm(1, fmt.Appendf(nil, "site-%02d/V%d", number%40, number/40))] = true
 	}
 	// Random hashes of 28 bits would have 75 collisions, with a standard deviation of 9.
 	if count := termCount - len(hashes); count > 120 {

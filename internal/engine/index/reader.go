@@ -20,9 +20,10 @@ var ErrBuilding = errors.New("the index is being built")
 
 // Reader finds the candidates for one term.
 type Reader struct {
-	index               *Index
-	query               *protocol.Query
-	bucket, fingerprint uint16
+	index *Index
+	query *protocol.Query
+	// hashes has that of the term, and the index's failure hash.
+	hashes []termHash
 	// memory has the extra segments, and extraKeys the candidates without a posting.
 	memory    []memorySegment
 	extraKeys []protocol.Key
@@ -33,8 +34,16 @@ type Reader struct {
 
 type memorySegment struct {
 	segment
-	// postings is the term's bucket.
-	postings []byte
+	// postings has the bucket of each of the reader's hashes.
+	postings [][]byte
+}
+
+// copyPostings takes the hashes of NewReader. It makes no second pass over a segment without a failure.
+func (m *memorySegment) copyPostings(hashes []termHash) {
+	m.postings = [][]byte{m.copyBucket(hashes[0].bucket), nil}
+	if m.hasFailure {
+		m.postings[1] = m.copyBucket(hashes[1].bucket)
+	}
 }
 
 // hit is a posting of the term. It is from a stored segment, unless memory or key is set.
@@ -47,9 +56,7 @@ type hit struct {
 
 // NewReader returns a reader for query.Term.
 func (x *Index) NewReader(query *protocol.Query) *Reader {
-	r := &Reader{index: x, query: query}
-	r.bucket, r.fingerprint = hashTerm(x.seed, []byte(query.Term))
-	return r
+	return &Reader{index: x, query: query, hashes: []termHash{hashTerm(x.seed, []byte(query.Term)), x.getFailureHash()}}
 }
 
 // AddSegments adds the current records of b, which may receive more on another goroutine afterwards.
@@ -59,9 +66,9 @@ func (r *Reader) AddSegments(b *Builder) {
 	}
 }
 
-// AddRecord makes record a candidate if it has the term. It does not retain record.
+// AddRecord makes record a candidate if it may have the term. It does not retain record.
 func (r *Reader) AddRecord(record protocol.Record) {
-	if r.index.HasTerm(record, r.query.Term) {
+	if hasTerm, err := r.index.HasTerm(record, r.query.Term); hasTerm || err != nil {
 		r.extraKeys = append(r.extraKeys, cloneKey(record.Key))
 	}
 }
@@ -75,7 +82,7 @@ func (r *Reader) IterateCandidates(checkpoint storage.Iterator) iter.Seq2[protoc
 	return func(yield func(protocol.Key, error) bool) {
 		r.checkpoint, r.state = checkpoint, readState(checkpoint)
 		for index := range r.memory {
-			r.memory[index].postings = r.memory[index].copyBucket(r.bucket)
+			r.memory[index].copyPostings(r.hashes)
 		}
 		err := r.scanUnindexedRecords()
 		if err == nil && r.query.Order != protocol.OrderAny {
@@ -199,19 +206,21 @@ func (s *selection) trimHits() {
 	s.keptCount = len(s.hits)
 }
 
-// selectHits passes once over the term's bucket.
+// selectHits passes once over the bucket of each hash.
 func (r *Reader) selectHits(window *selection) {
 	window.last = math.MaxUint16
-	for epoch := r.state.firstEpoch; epoch <= r.state.next.epoch; epoch++ {
-		prefix := getPostingsPrefix(epoch, r.bucket)
-		r.checkpoint.Seek(prefix)
-		for key, postings, _ := r.checkpoint.Next(); bytes.HasPrefix(key, prefix); key, postings, _ = r.checkpoint.Next() {
-			id := segmentID{epoch: epoch, number: binary.BigEndian.Uint32(key[len(key)-4:])}
-			r.selectPostings(window, postings, hit{stored: id})
+	for hashIndex, hash := range r.hashes {
+		for epoch := r.state.firstEpoch; epoch <= r.state.next.epoch; epoch++ {
+			prefix := getPostingsPrefix(epoch, hash.bucket)
+			r.checkpoint.Seek(prefix)
+			for key, postings, _ := r.checkpoint.Next(); bytes.HasPrefix(key, prefix); key, postings, _ = r.checkpoint.Next() {
+				id := segmentID{epoch: epoch, number: binary.BigEndian.Uint32(key[len(key)-4:])}
+				selectPostings(window, hash.fingerprint, postings, hit{stored: id})
+			}
 		}
-	}
-	for index := range r.memory {
-		r.selectPostings(window, r.memory[index].postings, hit{memory: &r.memory[index]})
+		for index := range r.memory {
+			selectPostings(window, hash.fingerprint, r.memory[index].postings[hashIndex], hit{memory: &r.memory[index]})
+		}
 	}
 	for index := range r.extraKeys {
 		key := &r.extraKeys[index]
@@ -222,8 +231,8 @@ func (r *Reader) selectHits(window *selection) {
 	window.trimHits()
 }
 
-func (r *Reader) selectPostings(window *selection, postings []byte, source hit) {
-	lowest := uint32(r.fingerprint)<<16 | uint32(window.first)
+func selectPostings(window *selection, fingerprint uint16, postings []byte, source hit) {
+	lowest := uint32(fingerprint)<<16 | uint32(window.first)
 	for ; len(postings) >= postingBytes; postings = postings[postingBytes:] {
 		// One predictable comparison tests the fingerprint and both bounds.
 		if posting := binary.BigEndian.Uint32(postings); posting-lowest <= uint32(window.last-window.first) {

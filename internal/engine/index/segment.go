@@ -47,9 +47,11 @@ func (id segmentID) getNamesKey(bucket byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(getEpochPrefix(id.epoch), 'n'), id.number), bucket)
 }
 
-func hashTerm(seed uint32, term []byte) (bucket, fingerprint uint16) {
+type termHash struct{ bucket, fingerprint uint16 }
+
+func hashTerm(seed uint32, term []byte) termHash {
 	hash := protocol.HashForIndex(seed, term)
-	return uint16(hash>>16) % termBucketCount, uint16(hash)
+	return termHash{uint16(hash>>16) % termBucketCount, uint16(hash)}
 }
 
 // segment has the postings and the names of some records. Its slices only grow, so a copy of one stays valid.
@@ -60,6 +62,8 @@ type segment struct {
 	lastChunk   []uint64
 	names       [nameBucketCount][]byte
 	recordCount int
+	// hasFailure reports a posting under a failure hash.
+	hasFailure bool
 }
 
 func (s *segment) listChunks() [][]uint64 { return append(slices.Clip(s.chunks), s.lastChunk) }
@@ -124,20 +128,23 @@ type Builder struct {
 	position uint16
 	// current is nil until the record has a term.
 	current *segment
+	// failure is the error of Index.extractTerms for the last record, if any.
+	failure error
 }
 
 // NewBuilder returns a builder without a record.
 func (s *Set) NewBuilder() *Builder {
 	b := &Builder{set: s}
-	b.emit = b.addPosting
+	b.emit = func(term []byte) { b.addPosting(hashTerm(b.seed, term)) }
 	return b
 }
 
 // Covers is Set.CoversStoredKey.
 func (b *Builder) Covers(storedKey []byte) bool { return b.set.CoversStoredKey(storedKey) }
 
-// AddRecord adds a record in its stored form, and reports whether it has a term. It retains neither argument.
+// AddRecord adds a record in its stored form, and reports whether it has a posting. It retains neither argument.
 func (b *Builder) AddRecord(storedKey, storedValue []byte) (hasTerm bool) {
+	b.failure = nil
 	if len(storedValue) == 0 || !b.Covers(storedKey) {
 		return false
 	}
@@ -145,7 +152,11 @@ func (b *Builder) AddRecord(storedKey, storedValue []byte) (hasTerm bool) {
 	b.position, b.current = protocol.GetIndexPosition(record.Key.Name), nil
 	for _, x := range b.set.indexes {
 		b.seed = x.seed
-		x.extractTerms(record, b.emit)
+		if err := x.extractTerms(record, b.emit); err != nil {
+			b.failure = err
+			b.addPosting(x.getFailureHash())
+			b.current.hasFailure = true
+		}
 	}
 	if b.current == nil {
 		return false
@@ -156,17 +167,16 @@ func (b *Builder) AddRecord(storedKey, storedValue []byte) (hasTerm bool) {
 	return true
 }
 
-func (b *Builder) addPosting(term []byte) {
+func (b *Builder) addPosting(hash termHash) {
 	if b.current == nil {
 		if len(b.segments) == 0 || b.segments[len(b.segments)-1].recordCount == maxSegmentRecords {
 			b.segments = append(b.segments, &segment{})
 		}
 		b.current = b.segments[len(b.segments)-1]
 	}
-	bucket, fingerprint := hashTerm(b.seed, term)
 	s := b.current
 	if len(s.lastChunk) == postingsPerChunk {
 		s.chunks, s.lastChunk = append(s.chunks, s.lastChunk), make([]uint64, 0, postingsPerChunk)
 	}
-	s.lastChunk = append(s.lastChunk, uint64(bucket)<<32|uint64(fingerprint)<<16|uint64(b.position))
+	s.lastChunk = append(s.lastChunk, uint64(hash.bucket)<<32|uint64(hash.fingerprint)<<16|uint64(b.position))
 }

@@ -3,8 +3,8 @@
 // A transaction never writes an index. Each replica adds the records of a checkpoint to a segment, which it stores in the
 // same batch. Replicas therefore have different segments, and no log entry, digest or backup has them.
 //
-// Invariant: a Reader yields every record of its checkpoint and of its extra segments that has the term. It may yield
-// others, such as a record that had the term earlier, so its caller reads each record and tests it with HasTerm.
+// Invariant: a Reader yields every record of its checkpoint and of its extra segments that has the term, or whose terms are
+// unknown. It may yield others, such as a record that had the term earlier, so its caller reads each record and tests it with HasTerm.
 package index
 
 import (
@@ -92,16 +92,19 @@ func (x *Index) Covers(key protocol.Key) bool {
 	return key.Space.IsApplication() && strings.HasPrefix(name, x.Prefix)
 }
 
-// HasTerm reports whether record has term.
-func (x *Index) HasTerm(record protocol.Record, term string) (isFound bool) {
-	x.extractTerms(record, func(other []byte) { isFound = isFound || string(other) == term })
-	return isFound
+// HasTerm reports whether record has term. It fails if Extract panics before it has emitted that term.
+func (x *Index) HasTerm(record protocol.Record, term string) (isFound bool, err error) {
+	err = x.extractTerms(record, func(other []byte) { isFound = isFound || string(other) == term })
+	if isFound {
+		return true, nil
+	}
+	return false, err
 }
 
-// extractTerms survives a panic of the user code, which would otherwise stop every replica at each restart.
-func (x *Index) extractTerms(record protocol.Record, emit func(term []byte)) {
+// extractTerms returns a panic of the user code, which would otherwise stop every replica at each restart.
+func (x *Index) extractTerms(record protocol.Record, emit func(term []byte)) (err error) {
 	if record.Value.Kind != protocol.ValueBytes || !x.Covers(record.Key) {
-		return
+		return nil
 	}
 	_, name := record.Key.SplitName()
 	defer func() {
@@ -109,11 +112,13 @@ func (x *Index) extractTerms(record protocol.Record, emit func(term []byte)) {
 		if value == nil {
 			return
 		}
+		err = x.newPanicError(record.Key, value)
 		isRepeat := x.hasPanicked.Swap(true)
 		if !isRepeat {
-			x.logger.Error("the function of an index panicked, so the record lacks its further terms",
+			x.logger.Error("the function of an index panicked, so reads of that index fail",
 				"index", x.Name, "record", strings.Clone(name), "value", fmt.Sprint(value))
 		}
 	}()
 	x.Extract(unsafe.Slice(unsafe.StringData(name), len(name)), record.Value.Bytes, emit)
+	return nil
 }

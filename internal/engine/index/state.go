@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	stateVersion = 1
+	// The segments of stateVersion 1 lack the postings under the failure hash.
+	stateVersion = 2
 	// sketchLength gives the estimate of the distinct records an error of about 9%.
 	sketchLength = 128
 	// An epoch is replaced once it has more than maxEntriesPerRecord entries for each live record, plus minStaleEntries.
@@ -48,8 +49,12 @@ func readState(checkpoint storage.Iterator) state {
 		next: segmentID{epoch: r.GetUint32(), number: r.GetUint32()}, builtIDs: wire.GetList(r, (*wire.Reader).GetString),
 		buildKey: r.GetBytes(), entryCount: r.GetUint(), removalCount: r.GetUint(), skippedCount: r.GetUint(),
 		sketch: wire.GetList(r, (*wire.Reader).GetUint32)}
-	if r.Err != nil || version != stateVersion {
+	if r.Err != nil || version == 0 || version > stateVersion {
 		return state{}
+	}
+	if version < stateVersion {
+		// The next build replaces and deletes the stored epochs.
+		return state{firstEpoch: s.firstEpoch, next: s.next}
 	}
 	return s
 }

@@ -46,6 +46,7 @@ type IndexRead struct {
 	timestamp    clock.Timestamp
 	index        *index.Index
 	reader       *index.Reader
+	failure      *index.FailureStatus
 	phase        indexPhase
 	// ownership is a copy, because IterateCandidates has no mutex.
 	ownership ownershipCache
@@ -132,7 +133,7 @@ func (r *ActivityRegistration) BeginIndexRead(query *protocol.Query, timestamp c
 		l.checkMarks()
 	}
 	return &IndexRead{registration: r, shardName: l.getName(), query: query, timestamp: timestamp, index: found, reader: found.NewReader(query),
-		ownership: *l.getOwnership()}, nil
+		failure: &l.replica.indexFailure, ownership: *l.getOwnership()}, nil
 }
 
 // IsFinished reports whether IterateCandidates may follow.
@@ -217,9 +218,17 @@ func (r *IndexRead) convertError(err error) *txerror.Error {
 }
 
 // HasTerm reports whether a candidate is a result. It runs user code, and needs no mutex.
-func (r *IndexRead) HasTerm(record protocol.Record) bool {
-	return r.index.HasTerm(record, r.query.Term)
+func (r *IndexRead) HasTerm(record protocol.Record) (bool, *txerror.Error) {
+	hasTerm, err := r.index.HasTerm(record, r.query.Term)
+	if err != nil {
+		r.failure.SetFailure(err)
+		return false, txerror.New(txerror.Internal, "shard %s: %v", r.shardName, err)
+	}
+	return hasTerm, nil
 }
+
+// GetIndexFailure describes a record for which the function of an index panics, or returns "".
+func (s *Replica) GetIndexFailure() string { return s.indexFailure.GetDescription() }
 
 // Close releases the checkpoint. IterateCandidates has reported its error. It needs no mutex.
 func (r *IndexRead) Close() {

@@ -296,7 +296,7 @@ func TestQueriesMatchModelAcrossCommitsCheckpointsAndEvictions(t *testing.T) {
 			timestamp := f.node.Clock.GetNow()
 			candidates := f.findCandidates("7", timestamp, func(indexPhase) { f.betweenSteps() })
 			for _, record := range f.getExpectedRecords(protocol.NewPrefix(protocol.SpaceSite, ""), timestamp) {
-				if f.node.Indexes.FindIndex(lastByteIndex.Name).HasTerm(record, "7") && !slices.Contains(candidates, record.Key.Name) {
+				if hasTerm, _ := f.node.Indexes.FindIndex(lastByteIndex.Name).HasTerm(record, "7"); hasTerm && !slices.Contains(candidates, record.Key.Name) {
 					t.Fatalf("in seed %d the candidates %q lack %q", seed, candidates, record.Key.Name)
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/invariant"
@@ -34,6 +35,7 @@ type Replica struct {
 	cohortReleases map[ident.GroupID]clock.Timestamp
 	gaps           gap.Ledger
 	splitLog       splitLog
+	indexFailure   index.FailureStatus
 
 	// appliedTerm is that of the last entry, and succession is zero unless that entry has a recordHandover.
 	appliedTerm uint64
@@ -243,7 +245,7 @@ func (s *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 		w.PutByte(recordGapLedger)
 		gap.PutLedger(w, &s.gaps)
 	}
-	return append(state, w.Data), s.env.Indexes.ExtendCheckpoint(s.store.beginCheckpoint(), s.store.checkpointed)
+	return append(state, w.Data), s.env.Indexes.ExtendCheckpoint(s.store.beginCheckpoint(), s.store.checkpointed, &s.indexFailure)
 }
 
 // EndCheckpoint implements consensus.Machine. A follower keeps the recent writes too, so that after a takeover it

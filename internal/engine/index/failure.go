@@ -1,0 +1,90 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+// A record for which Extract panics may have any term. It gets a posting under the index's failure hash, which every Reader
+// selects beside its own term.
+
+// maxTrackedFailures and maxFailureCandidates bound the search of one checkpoint for such records.
+const maxTrackedFailures, maxFailureCandidates = 16, 1024
+
+// getFailureHash has another seed than the terms, so a term shares it only by chance, which adds candidates.
+func (x *Index) getFailureHash() termHash { return hashTerm(^x.seed, nil) }
+
+// FailureStatus describes one record of a replica whose terms are unknown. It is safe for concurrent use.
+type FailureStatus struct{ description atomic.Pointer[string] }
+
+// SetFailure records err, the result of Index.HasTerm, until the next checkpoint.
+func (s *FailureStatus) SetFailure(err error) { s.description.Store(new(err.Error())) }
+
+// GetDescription returns "" if no such record is known.
+func (s *FailureStatus) GetDescription() string {
+	if description := s.description.Load(); description != nil {
+		return *description
+	}
+	return ""
+}
+
+type failedRecord struct {
+	storedKey []byte
+	err       error
+}
+
+// failedRecords has some of the records of a checkpoint for which Extract panics.
+type failedRecords []failedRecord
+
+func (f *failedRecords) addRecord(storedKey []byte, err error) {
+	if len(*f) < maxTrackedFailures {
+		*f = append(*f, failedRecord{bytes.Clone(storedKey), err})
+	}
+}
+
+func (f *failedRecords) removeRecord(storedKey []byte) {
+	*f = slices.DeleteFunc(*f, func(record failedRecord) bool { return bytes.Equal(record.storedKey, storedKey) })
+}
+
+func (f failedRecords) updateStatus(status *FailureStatus) {
+	if len(f) == 0 {
+		status.description.Store(nil)
+	} else {
+		status.SetFailure(f[0].err)
+	}
+}
+
+// findFailedRecords tests the records of checkpoint that have the failure hash.
+func (s *Set) findFailedRecords(checkpoint storage.Iterator, stored state) (found failedRecords) {
+	for _, x := range s.indexes {
+		reader := &Reader{index: x, query: &protocol.Query{}, hashes: []termHash{x.getFailureHash()}, checkpoint: checkpoint, state: stored}
+		candidateCount := 0
+		// The caller checks the error of checkpoint.
+		_ = reader.yieldCandidates(protocol.Key{}, maxTrackedFailures, func(key protocol.Key, _ error) bool {
+			storedKey := append([]byte{byte(key.Space)}, key.Name...)
+			if value := readValue(checkpoint, storedKey); len(value) > 0 {
+				if err := x.extractTerms(protocol.Record{Key: key, Value: protocol.GetValue(&wire.Reader{Data: value})}, func([]byte) {}); err != nil {
+					found.addRecord(storedKey, err)
+				}
+			}
+			candidateCount++
+			return len(found) < maxTrackedFailures && candidateCount < maxFailureCandidates
+		})
+	}
+	return found
+}
+
+func (x *Index) newPanicError(key protocol.Key, cause any) error {
+	affinity, name := key.SplitName()
+	record := fmt.Sprintf("%q", name)
+	if affinity != "" {
+		record += fmt.Sprintf(" with the affinity %q", affinity)
+	}
+	return fmt.Errorf("the function of index %q panics for the record %s: %.256s", x.Name, record, fmt.Sprint(cause))
+}
