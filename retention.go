@@ -14,7 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/rpc"
 )
 
-// ErrArchiveDamaged means that a file of an archive differs from what was written.
+// ErrArchiveDamaged means that a file of an archive is missing, or differs from what was written.
 var ErrArchiveDamaged error = archivefile.ErrDamaged
 
 // RetentionRequest describes one run of a RetentionRule.
@@ -22,6 +22,9 @@ type RetentionRequest struct {
 	Rule string
 	// Before is the cutoff. If it is zero, the cutoff is the cluster time minus OlderThan. Once the run has freed a record,
 	// any UUIDv7 from before the cutoff that has no record gives ErrIDExpired. That cannot be undone.
+	//
+	// A record whose age neither its ID nor its rule knows is freed only by a run without an age: one whose cutoff is the
+	// present. That is an OlderThan of 0, or a Before that is less than a second old.
 	Before    time.Time
 	OlderThan time.Duration
 	// Parameters is the rule's own input.
@@ -50,6 +53,8 @@ type RetentionSummary struct {
 	// UnconfirmedCount counts the documents of a resumed file that have moved to an unconfirmed file, because the
 	// cluster cannot tell whether the interrupted run or another one has freed their records.
 	UnconfirmedCount int64 `json:"unconfirmedCount,omitempty"`
+	// UnknownAgeCount counts the records that stay only because their age is unknown. FinishedCount omits them.
+	UnknownAgeCount int64 `json:"unknownAgeCount,omitempty"`
 }
 
 // String formats the counts.
@@ -59,13 +64,17 @@ func (s RetentionSummary) String() string {
 	if s.UnconfirmedCount > 0 {
 		text += fmt.Sprintf(", %d unconfirmed", s.UnconfirmedCount)
 	}
+	if s.UnknownAgeCount > 0 {
+		text += fmt.Sprintf("; %d more stay because their age is unknown, unless the age is 0", s.UnknownAgeCount)
+	}
 	return text
 }
 
 // ArchiveSummary has the FileCount, RecordCount and ByteCount of an archive, and its UnfinishedCount of files.
 type ArchiveSummary = archivefile.Summary
 
-// CheckArchive reads every file of an archive, and fails with ErrArchiveDamaged unless each has the digest in its name.
+// CheckArchive reads every file of an archive, and fails with ErrArchiveDamaged unless each has the digest in its name,
+// and the files are those of the directory's index.
 func CheckArchive(ctx context.Context, directory string) (ArchiveSummary, error) {
 	return archivefile.CheckDirectory(ctx, directory)
 }
@@ -80,6 +89,7 @@ func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (Re
 		raise.OlderThan = durationpb.New(request.OlderThan)
 	} else {
 		raise.Criteria.Before = timestamppb.New(request.Before)
+		raise.Criteria.IncludesUnknownAge = time.Since(request.Before) < time.Second
 	}
 	options := retention.Options{Directory: request.Directory, IsDryRun: request.IsDryRun}
 	if request.OnProgress != nil {

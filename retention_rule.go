@@ -28,7 +28,7 @@ type RetentionRule struct {
 	IsArchived bool
 	// IsTombstone recognizes a Candidate.Tombstone. If it is nil, the record of an ID that is not a UUIDv7 stays whole.
 	IsTombstone func(value []byte) bool
-	// Select sets IsFinished, Document and Tombstone. It runs in a snapshot, and again under the records' locks. A call
+	// Select sets IsFinished, IsOld, Document and Tombstone. It runs in a snapshot, and again under the records' locks. A call
 	// without candidates validates the criteria. If it is nil, every candidate is finished.
 	Select func(ctx context.Context, tx *Tx, criteria Criteria, candidates []Candidate) error
 	// Release, unless nil, runs in the transaction that frees candidates, and removes what belongs to them. A rule that
@@ -51,6 +51,9 @@ type Candidate struct {
 	Value    []byte
 
 	IsFinished bool
+	// IsOld reports that the record itself shows that it is from before Criteria.Before, or that the rule needs no age.
+	// Without it, a run with an age frees only the records of a UUIDv7, and none that is AtSites.
+	IsOld bool
 	// Document is one line of JSON. Once a record has lost a document, it must never have that document again.
 	Document string
 	// Tombstone replaces the value if ID is not a UUIDv7.

@@ -23,7 +23,7 @@ type RetentionFlags struct {
 // AddRetentionFlags adds --older-than, --dry-run and the flags of AddRemoteFlags.
 func AddRetentionFlags(command *cobra.Command) *RetentionFlags {
 	f := &RetentionFlags{remote: AddRemoteFlags(command, 0)}
-	command.Flags().Var((*longDuration)(&f.request.OlderThan), "older-than", "required: the age above which an ID expires, such as 30d or 12h")
+	command.Flags().Var((*longDuration)(&f.request.OlderThan), "older-than", "required: the age above which an ID expires, such as 30d or 12h; only 0 frees a record of unknown age")
 	command.Flags().BoolVar(&f.request.IsDryRun, "dry-run", false, "only count the finished records")
 	// No value of the flag is negative.
 	f.request.OlderThan = -1
@@ -102,7 +102,7 @@ func newPruneCommand() *cobra.Command {
 func newCheckArchiveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "check-archive DIRECTORY",
-		Short: "Check the files of an archive against their digests; needs no cluster",
+		Short: "Check the files of an archive against their digests and its index; needs no cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			summary, err := fencetx.CheckArchive(command.Context(), arguments[0])

@@ -262,16 +262,20 @@ func TestUnchangedFloorAbortsReader(t *testing.T) { virtualtest.Run(t, testUncha
 func testUnchangedFloorAbortsReader(t *testing.T) {
 	f := newArchiveFixture(t)
 	client, voyage := f.cluster.GetClient(0), f.createVoyage(siteA, "V", 1)
-	archiveBooking := func(id string, age time.Duration) {
+	const firstID, secondID = "01500000-0000-7000-8000-000000000001", "01500000-0000-7000-8000-000000000002"
+	for _, id := range []string{firstID, secondID} {
 		booking := f.newBooking(id, withSlots(voyage, 1))
+		booking.ID = id
 		f.commitBooking(booking)
-		f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
-		summary, err := client.FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: "freight-bookings", OlderThan: age, Directory: t.TempDir()})
-		if err != nil || summary.TombstoneCount != 1 {
-			t.Fatalf("the summary is %v with error %v, expected one tombstone", summary, err)
+		f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, id))
+	}
+	archiveBooking := func(id string, age time.Duration) {
+		summary, err := client.FreeFinished(f.ctx, fencetx.RetentionRequest{Rule: "freight-bookings", OlderThan: age, IDPrefix: id, Directory: t.TempDir()})
+		if err != nil || summary.DeletedCount != 1 {
+			t.Fatalf("the summary is %v with error %v, expected one deletion", summary, err)
 		}
 	}
-	archiveBooking("first", time.Hour)
+	archiveBooking(firstID, time.Hour)
 	session, err := client.Begin(f.ctx)
 	if err != nil {
 		t.Fatal(err)
@@ -279,7 +283,7 @@ func testUnchangedFloorAbortsReader(t *testing.T) {
 	if _, err := freight.GetBookingProcedure.Call(f.ctx, session.Tx, fencetx.Key{}, fencetx.NewID()); !errors.Is(err, fencetx.ErrNotFound) {
 		t.Fatalf("the lookup returned %v, expected not_found", err)
 	}
-	archiveBooking("second", 2*time.Hour)
+	archiveBooking(secondID, 2*time.Hour)
 	if _, err := session.Commit(f.ctx); err != nil {
 		t.Errorf("the commit of a reader of an unchanged floor returned %v", err)
 	}

@@ -36,6 +36,8 @@ func selectPastWindows(_ context.Context, _ *fencetx.Tx, criteria fencetx.Criter
 	for index := range candidates {
 		window, isValid := parseWindow(&candidates[index])
 		candidates[index].IsFinished = isValid && window.Window < horizon.BeforeWindow
+		// A window has no age. The horizon alone says that it is past.
+		candidates[index].IsOld = true
 	}
 	return err
 }

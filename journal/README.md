@@ -187,6 +187,8 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [The client's own repeat overwrote a later acknowledged write](bug-102-late-copy-of-a-repeated-run.md)
 - [1,250 cents committed as 125,000](bug-103-values-change-in-transit.md)
 - [Another holder's failure made an existing record read as absent](bug-104-abort-cause-answers-other-record.md)
+- [A record whose index function panicked was missing from a successful read](bug-105-index-panic-hides-record.md)
+- [`archive --older-than 30d` archived a booking of 30 s ago](bug-106-record-of-unknown-age.md)
 - [`bench` wrote into the cluster of `FENCETX_URL`](bug-107-bench-uses-environment-url.md)
 - [`CommitHold` of an aborted hold answered `outcome_unknown` at every repeat](bug-108-aborted-hold-stays-unknown.md)
 - [Errors that a retry would cure were called final](bug-109-curable-errors-called-final.md)
@@ -203,6 +205,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A forced recovery left the shards with different states of a restore](bug-119-restore-across-recovery.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
+- [`check-archive` passed although a file was missing](bug-123-missing-archive-file.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
 - [A late node drew a connection from every other](bug-125-late-node-draws-connections.md)
 - [A restart waited for a dead node without replicas](bug-127-restart-waits-for-dead-node.md)
@@ -214,6 +217,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
+- [A run under wrong clocks refused every new UUIDv7](bug-150-wrong-clocks-raise-floor.md)
 - [An orphan's required operation aborted its owner, and an unsent `Commit` ended a renewal](bug-152-orphan-aborts-owner.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)

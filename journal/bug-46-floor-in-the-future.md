@@ -21,3 +21,5 @@ But a configured run uses its node's wrong clock, and the service's `RaiseFloor`
 below the floor are deleted, so a new ID and a repeat of a freed one look the same, and accepting both would run a request twice. Raising floors only past the
 highest deleted ID would avoid most future floors, but weakens the promise that no ID before the cutoff commits. The refusal loses nothing, and needs wrong
 clocks at a majority of the sites, which retention's promise excludes. The test now requires the refusal, and that another kind of ID still works.
+
+**Later,** [bug-150](bug-150-wrong-clocks-raise-floor.md) refused such runs, and replaced `TestFutureFloorRefusesNewID`.

@@ -19,8 +19,8 @@ func newArchiveCommand() *cobra.Command {
 windows, while bookings go on. Repeat the command after an interruption.
 
 A booking is finished if it is cancelled or expired, if all its windows are below --before-window, or if it has
-no windows and all its voyages are --departed. One whose ID is a UUIDv7 must also be --older-than the cutoff, and
-is then forgotten. Any other ID has no age, and keeps a tombstone with its status.
+no windows and all its voyages are --departed. It must also be --older-than the given age, which only an ID that is
+a UUIDv7 shows. A booking with any other ID stays and is counted, unless the age is 0. It then keeps a tombstone.
 
 Nothing reopens a freed window or an expired ID, so try --dry-run first.`,
 		Args: cobra.ExactArgs(1),

@@ -37,9 +37,9 @@ const (
 var namePattern = regexp.MustCompile(`^(([a-z0-9-]+)_\w+)_([0-9a-f]{64})(\.jsonl|\.pending)$`)
 
 // IsFileName reports whether name is that of a file of an archive.
-func IsFileName(name string) bool { return namePattern.MatchString(name) }
+func IsFileName(name string) bool { return name == indexName || namePattern.MatchString(name) }
 
-// ErrDamaged matches the error for a file that differs from what was written.
+// ErrDamaged matches the error for a file that is missing, or differs from what was written.
 var ErrDamaged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "archive_damaged", Message: "archive damaged"}
 
 // Batch is the tokens that one transaction frees.
@@ -67,6 +67,8 @@ type Segment struct {
 
 func (s *Segment) getPath(extension string) string { return s.stem + "_" + s.digest + extension }
 
+func (s *Segment) getDataName() string { return filepath.Base(s.getPath(dataExtension)) }
+
 // GetID returns a name that no segment of another directory has. It stays the same if the directory moves.
 func (s *Segment) GetID() string { return filepath.Base(s.stem) }
 
@@ -80,7 +82,7 @@ func computeDigest(lines []byte) string { return fmt.Sprintf("%x", sha256.Sum256
 
 // NewSegment writes no file.
 func NewSegment(directory, rule string) *Segment {
-	return &Segment{stem: filepath.Join(directory, strings.Join([]string{rule, time.Now().UTC().Format(timeLayout), rand.Text()[:16]}, "_"))}
+	return &Segment{stem: filepath.Join(directory, strings.Join([]string{rule, time.Now().UTC().Format(timeLayout), rand.Text()[:16]}, "_")+indexedSuffix)}
 }
 
 // WriteFiles writes the manifest and then lines, which has one line for each token of batches.
@@ -104,12 +106,19 @@ func listSegments(directory, rule, extension string) (segments []*Segment, _ err
 	return segments, err
 }
 
-// LockDirectory creates directory if necessary, and excludes other runs until the result is closed.
+// LockDirectory creates directory and its index if necessary, and excludes other runs until the result is closed.
 func LockDirectory(directory string) (io.Closer, error) {
 	if err := durablefile.CreateDirectory(directory, directoryMode); err != nil {
 		return nil, err
 	}
-	return durablefile.LockDirectory(directory)
+	lock, err := durablefile.LockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := addUnlistedFiles(directory); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 // ListUnfinished returns the segments of rule that have a manifest.
@@ -131,6 +140,9 @@ func (s *Segment) Finish(free func([]Batch) ([]LineState, error)) error {
 	manifestPath := s.getPath(manifestExtension)
 	lines, err := s.readLines()
 	if errors.Is(err, fs.ErrNotExist) {
+		if err := s.checkUnlisted(); err != nil {
+			return err
+		}
 		// The crash preceded the data file, or followed splitLines.
 		return durablefile.Remove(manifestPath)
 	} else if err != nil {
@@ -143,6 +155,9 @@ func (s *Segment) Finish(free func([]Batch) ([]LineState, error)) error {
 	batches, instance, isIntact := decodeManifest(manifest)
 	if !isIntact || !slices.EqualFunc(slices.Concat(batches...), lines, matchesLine) {
 		return fmt.Errorf("%w: %s does not match its checksum or its %d documents", ErrDamaged, manifestPath, len(lines))
+	}
+	if err := updateIndex(filepath.Dir(s.stem), "", s.getDataName()); err != nil {
+		return err
 	}
 	s.Instance = instance
 	states, err := free(batches)
@@ -175,25 +190,32 @@ func (s *Segment) splitLines(lines [][]byte, states []LineState) error {
 	for index, line := range lines {
 		contents[states[index]] = append(contents[states[index]], line...)
 	}
-	if err := writeDataFile(s.stem, contents[LineConfirmed]); err != nil {
-		return err
+	var names []string
+	for _, part := range []struct {
+		suffix  string
+		content []byte
+	}{{"", contents[LineConfirmed]}, {unconfirmedSuffix, contents[LineUnconfirmed]}} {
+		if len(part.content) == 0 {
+			continue
+		}
+		segment := &Segment{stem: s.stem + part.suffix, digest: computeDigest(part.content)}
+		if err := segment.writeDataFile(part.content); err != nil {
+			return err
+		}
+		names = append(names, segment.getDataName())
 	}
-	if err := writeDataFile(s.stem+unconfirmedSuffix, contents[LineUnconfirmed]); err != nil {
+	if err := updateIndex(filepath.Dir(s.stem), s.getDataName(), names...); err != nil {
 		return err
 	}
 	return durablefile.Remove(s.getPath(dataExtension))
 }
 
-// writeDataFile writes and verifies a data file, unless content is empty.
-func writeDataFile(stem string, content []byte) error {
-	if len(content) == 0 {
-		return nil
-	}
-	segment := &Segment{stem: stem, digest: computeDigest(content)}
-	if err := durablefile.ReplaceContent(segment.getPath(dataExtension), fileMode, content); err != nil {
+// writeDataFile writes and verifies the data file.
+func (s *Segment) writeDataFile(content []byte) error {
+	if err := durablefile.ReplaceContent(s.getPath(dataExtension), fileMode, content); err != nil {
 		return err
 	}
-	_, err := segment.readLines()
+	_, err := s.readLines()
 	return err
 }
 
@@ -207,13 +229,16 @@ type Summary struct {
 	UnconfirmedCount int64 `json:"unconfirmedCount,omitempty"`
 }
 
-// CheckDirectory verifies every data file.
+// CheckDirectory verifies every data file, and that none is missing.
 func CheckDirectory(ctx context.Context, directory string) (Summary, error) {
 	segments, err := listSegments(directory, "", dataExtension)
 	if err != nil {
 		return Summary{}, err
 	}
 	unfinished, err := listSegments(directory, "", manifestExtension)
+	if err == nil {
+		err = checkIndex(directory, segments, unfinished)
+	}
 	summary := Summary{FileCount: len(segments), UnfinishedCount: len(unfinished)}
 	for _, segment := range segments {
 		lines, err := segment.readLines()

@@ -64,6 +64,33 @@ func TestArchiveSkipsVerification(t *testing.T) {
 	}
 }
 
+func TestLostFileOfUnfinishedSegmentIsReported(t *testing.T) {
+	directory, segment := createSample(t)
+	errInterrupted := errors.New("the run ended after a commit")
+	if err := segment.Finish(func([]Batch) ([]LineState, error) { return nil, errInterrupted }); !errors.Is(err, errInterrupted) {
+		t.Fatalf("setup: Finish returned %v", err)
+	}
+	storagetest.RequireNoError(t, os.Remove(segment.getPath(dataExtension)))
+	err := segment.Finish(func([]Batch) ([]LineState, error) { return nil, nil })
+	if _, checkErr := CheckDirectory(t.Context(), directory); !errors.Is(err, ErrDamaged) || !errors.Is(checkErr, ErrDamaged) {
+		t.Errorf("Finish returned %v and CheckDirectory %v", err, checkErr)
+	}
+}
+
+func TestRunAddsFilesOfEarlierReleaseToIndex(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "some-rule_20270101T000000Z_ABCDEFGHIJKLMNOP_"+computeDigest([]byte("1\n"))+dataExtension)
+	storagetest.RequireNoError(t, os.WriteFile(path, []byte("1\n"), fileMode))
+	_, err := CheckDirectory(t.Context(), directory)
+	storagetest.RequireNoError(t, err)
+	lock, err := LockDirectory(directory)
+	storagetest.RequireNoError(t, err)
+	storagetest.RequireNoError(t, errors.Join(lock.Close(), os.Remove(path)))
+	if _, err := CheckDirectory(t.Context(), directory); !errors.Is(err, ErrDamaged) {
+		t.Errorf("without the file, CheckDirectory returned %v", err)
+	}
+}
+
 func TestFinishResumesAfterEachStep(t *testing.T) {
 	states := []LineState{LineObsolete, LineConfirmed}
 	for name, testCase := range map[string]struct {
@@ -93,7 +120,7 @@ func TestFinishResumesAfterEachStep(t *testing.T) {
 		storagetest.RequireNoError(t, unfinished[0].Finish(func([]Batch) ([]LineState, error) { return states, nil }))
 		summary, err := CheckDirectory(t.Context(), directory)
 		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
-		if errors.Join(err, lock.Close()) != nil || summary != testCase.expected || len(paths) != summary.FileCount {
+		if errors.Join(err, lock.Close()) != nil || summary != testCase.expected || len(paths) != summary.FileCount+1 {
 			t.Errorf("%s: summary is %+v with error %v and files %q, expected %+v", name, summary, err, paths, testCase.expected)
 		}
 	}

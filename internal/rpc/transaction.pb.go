@@ -3165,9 +3165,12 @@ type RetentionCriteria struct {
 	// Limits the run, but not its floor, to the IDs that start with it.
 	IdPrefix string `protobuf:"bytes,4,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
 	// Unless empty, limits the run and its floor.
-	Shards        []uint32 `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []uint32 `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Also frees the finished records whose age is unknown, such as a booking whose ID is no UUIDv7. RaiseFloor sets it
+	// for an older_than of 0.
+	IncludesUnknownAge bool `protobuf:"varint,6,opt,name=includes_unknown_age,json=includesUnknownAge,proto3" json:"includes_unknown_age,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RetentionCriteria) Reset() {
@@ -3233,6 +3236,13 @@ func (x *RetentionCriteria) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *RetentionCriteria) GetIncludesUnknownAge() bool {
+	if x != nil {
+		return x.IncludesUnknownAge
+	}
+	return false
 }
 
 type RaiseFloorRequest struct {
@@ -3471,9 +3481,11 @@ type ListFinishedResponse struct {
 	// At most 1,000. Any page may be empty.
 	Records []*FinishedRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Empty after the shard's last page.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The finished records that the page omits because their age is unknown.
+	UnknownAgeCount uint32 `protobuf:"varint,3,opt,name=unknown_age_count,json=unknownAgeCount,proto3" json:"unknown_age_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListFinishedResponse) Reset() {
@@ -3518,6 +3530,13 @@ func (x *ListFinishedResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ListFinishedResponse) GetUnknownAgeCount() uint32 {
+	if x != nil {
+		return x.UnknownAgeCount
+	}
+	return 0
 }
 
 type FreeFinishedRequest struct {
@@ -3880,7 +3899,7 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
-	"\x06events\x18\x03 \x03(\v2\x11.fencetx.v1.EventR\x06events\"\xb0\x01\n" +
+	"\x06events\x18\x03 \x03(\v2\x11.fencetx.v1.EventR\x06events\"\xe2\x01\n" +
 	"\x11RetentionCriteria\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\tR\x04rule\x122\n" +
 	"\x06before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\x12\x1e\n" +
@@ -3888,7 +3907,8 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"parameters\x18\x03 \x01(\tR\n" +
 	"parameters\x12\x1b\n" +
 	"\tid_prefix\x18\x04 \x01(\tR\bidPrefix\x12\x16\n" +
-	"\x06shards\x18\x05 \x03(\rR\x06shards\"\xa1\x01\n" +
+	"\x06shards\x18\x05 \x03(\rR\x06shards\x120\n" +
+	"\x14includes_unknown_age\x18\x06 \x01(\bR\x12includesUnknownAge\"\xa1\x01\n" +
 	"\x11RaiseFloorRequest\x129\n" +
 	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x128\n" +
 	"\n" +
@@ -3904,10 +3924,11 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"B\n" +
 	"\x0eFinishedRecord\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"d\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\x90\x01\n" +
 	"\x14ListFinishedResponse\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.fencetx.v1.FinishedRecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"h\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12*\n" +
+	"\x11unknown_age_count\x18\x03 \x01(\rR\x0funknownAgeCount\"h\n" +
 	"\x13FreeFinishedRequest\x129\n" +
 	"\bcriteria\x18\x01 \x01(\v2\x1d.fencetx.v1.RetentionCriteriaR\bcriteria\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"\xdd\x01\n" +

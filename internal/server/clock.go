@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 // Limits on injected clock errors, far from the range of a Duration.
@@ -52,6 +55,15 @@ func (c *faultClock) GetMonotonic() time.Duration {
 func (c *faultClock) GetWall() time.Duration {
 	fault, now := c.fault.Load(), time.Now()
 	return time.Duration(now.UnixNano()) + fault.wallOffset + fault.getDrift(now.Sub(c.origin))
+}
+
+// readClocks implements protocol.ReadClocksProcedure.
+func (s *Server) readClocks(*activity.Activity, []byte) ([]byte, error) {
+	var w wire.Writer
+	w.PutString(s.config.Name)
+	w.PutInt(int64(s.clock.GetWall()))
+	w.PutInt(s.clock.origin.UnixNano() + int64(s.clock.GetMonotonic()))
+	return w.Data, nil
 }
 
 // injectFault adds the steps to the clocks and, unless driftPPM is nil, replaces their rate error.

@@ -215,7 +215,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 	if err := s.openGRPCPort(); err != nil {
 		return err
 	}
-	allProcedures := map[string]activity.Procedure{continuous.ProcedureName: s.runBackupProcedure}
+	allProcedures := map[string]activity.Procedure{continuous.ProcedureName: s.runBackupProcedure, protocol.ReadClocksProcedure: s.readClocks}
 	s.addTimerProcedures(allProcedures)
 	maps.Copy(allProcedures, procedures)
 	engineConfig := engine.Config{

@@ -6,6 +6,9 @@ import type { Client } from "./client.js";
 import { FencetxError } from "./errors.js";
 import { TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 
+/** How far the cutoff of a run may be ahead of this machine's clock. */
+const maxClockErrorMs = 10_000;
+
 /** createId returns a UUIDv7. Only the record of such a request ID or idempotency key can be deleted without a tombstone. */
 export function createId(): string {
   const epoch = Date.now().toString(16).padStart(12, "0");
@@ -15,7 +18,7 @@ export function createId(): string {
 /** RetentionRequest describes one run of a retention rule. */
 export interface RetentionRequest {
   rule: string;
-  /** An older UUIDv7 that has no record fails with the reason "id_expired" from then on. That cannot be undone. */
+  /** An older UUIDv7 that has no record fails with the reason "id_expired" from then on. That cannot be undone. Only 0 frees a record of unknown age. */
   olderThanMs: number;
   /** The rule's own input. */
   parameters?: string;
@@ -31,6 +34,8 @@ export interface RetentionSummary {
   deletedCount: number;
   tombstoneCount: number;
   keptCount: number;
+  /** The finished records that stay because their age is unknown. */
+  unknownAgeCount: number;
   /** Stored documents whose records an earlier request has freed. Each is valid only if no other run has stored its record. */
   unconfirmedDocuments: string[];
 }
@@ -46,12 +51,17 @@ export async function freeFinished(client: Client, { rule, olderThanMs, paramete
   if (isArchived !== (storeDocuments !== undefined)) {
     throw new FencetxError("invalid_argument", `rule ${rule} has isArchived=${isArchived}; exactly an archived rule needs storeDocuments`);
   }
+  const excessMs = Number(criteria?.before?.seconds ?? 0) * 1000 - Date.now();
+  if (excessMs > maxClockErrorMs) {
+    throw new FencetxError("invalid_argument", `the cutoff is ${excessMs} ms in the future by the clock of this client, so new IDs could expire; correct the clocks`);
+  }
   await service.raiseFloor({ criteria });
-  const summary: RetentionSummary = { deletedCount: 0, tombstoneCount: 0, keptCount: 0, unconfirmedDocuments: [] };
+  const summary: RetentionSummary = { deletedCount: 0, tombstoneCount: 0, keptCount: 0, unknownAgeCount: 0, unconfirmedDocuments: [] };
   for (let cursor of cursors) {
     while (cursor !== "") {
       const page = await service.listFinished({ criteria, cursor });
       cursor = page.cursor;
+      summary.unknownAgeCount += page.unknownAgeCount;
       if (page.records.length > 0) {
         await storeDocuments?.(page.records.map(({ document }) => document));
         const freed = await service.freeFinished({ criteria, tokens: page.records.map(({ token }) => token) });

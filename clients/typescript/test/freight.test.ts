@@ -140,6 +140,9 @@ test("an archived booking is stored, and its ID expires", async (t) => {
   const storeDocuments = async (documents: string[]) => void stored.push(...documents);
   await assert.rejects(freeFinished(operator, retention), { code: "invalid_argument" });
   await assert.rejects(freeFinished(createClient(t), { ...retention, storeDocuments }), { code: "permission_denied" });
+  const earlyClock = t.mock.method(Date, "now", () => 0);
+  await assert.rejects(freeFinished(operator, { ...retention, storeDocuments }), { message: /in the future by the clock of this client/ });
+  earlyClock.mock.restore();
   await freeFinished(operator, { ...retention, storeDocuments });
   assert.equal(stored.filter((document) => JSON.parse(document).booking.id === request.booking.id).length, 1);
   await assert.rejects(freight.book(request), { code: "invalid_argument", reason: "id_expired" });

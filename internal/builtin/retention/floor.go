@@ -44,6 +44,9 @@ func (rules Rules) RaiseFloor(ctx context.Context, tx Transaction, request *rpc.
 	if err != nil {
 		return nil, err
 	}
+	if request.OlderThan != nil && request.OlderThan.AsDuration() == 0 {
+		criteria.IncludesUnknownAge = true
+	}
 	// A floor is permanent, so a run that must fail later fails here.
 	if rule.Select != nil {
 		if err := rule.Select(ctx, tx, Criteria{Before: criteria.Before.AsTime(), Parameters: criteria.Parameters}, nil); err != nil {
@@ -55,7 +58,13 @@ func (rules Rules) RaiseFloor(ctx context.Context, tx Transaction, request *rpc.
 	for _, owner := range keyspace.GetOwners(tx.GetLayout(), slices.DeleteFunc(slices.Clone(shards), tx.GetLayout().IsSplitUnfinished)...) {
 		response.Cursors = append(response.Cursors, encodeCursor(owner, protocol.Key{}))
 	}
-	if request.DryRun || rule.AtSites {
+	if request.DryRun {
+		return response, nil
+	}
+	if err := checkSiteClocks(ctx, tx, criteria.Before.AsTime()); err != nil {
+		return nil, err
+	}
+	if rule.AtSites {
 		return response, nil
 	}
 	partitions := map[ident.GroupID][]int{}

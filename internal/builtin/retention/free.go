@@ -125,7 +125,7 @@ func (rules Rules) FreeAtShard(ctx context.Context, tx Transaction, request *rpc
 	var unchanged []Candidate
 	for _, candidate := range finished {
 		token := string(candidate.encodeToken())
-		if _, hasSameDocument := remaining[token]; hasSameDocument {
+		if _, hasSameDocument := remaining[token]; hasSameDocument && !rule.hasUnknownAge(request.Criteria, &candidate) {
 			delete(remaining, token)
 			unchanged = append(unchanged, candidate)
 		}

@@ -79,6 +79,10 @@ func (rules Rules) ListFinished(ctx context.Context, tx Transaction, request *rp
 	finished, err := rule.selectFinished(ctx, tx, request.Criteria, candidates)
 	response, documentBytes := &rpc.ListFinishedResponse{}, 0
 	for _, candidate := range finished {
+		if rule.hasUnknownAge(request.Criteria, &candidate) {
+			response.UnknownAgeCount++
+			continue
+		}
 		response.Records = append(response.Records, &rpc.FinishedRecord{Document: candidate.Document, Token: candidate.encodeToken()})
 		documentBytes += len(candidate.Document)
 		if documentBytes > maxDocumentBytes {

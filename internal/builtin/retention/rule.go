@@ -40,6 +40,7 @@ type Candidate struct {
 	Site, ID   string
 	Value      []byte
 	IsFinished bool
+	IsOld      bool
 	Document   string
 	Tombstone  []byte
 }
@@ -91,6 +92,7 @@ var idempotencyKeyRule = Rule{
 			_, hasEpoch := idfloor.ParseEpoch(candidate.ID)
 			record, err := idempotency.DecodeRecord(candidate.ID, candidate.Value)
 			candidate.IsFinished = hasEpoch || err == nil && record.CreatedAt.Before(criteria.Before)
+			candidate.IsOld = candidate.IsFinished
 			candidate.Tombstone = []byte(idempotency.Tombstone)
 		}
 		return nil
@@ -124,6 +126,12 @@ func (r *Rule) isCandidate(criteria *rpc.RetentionCriteria, id string, value pro
 
 func getFloor(criteria *rpc.RetentionCriteria) idfloor.Epoch {
 	return idfloor.Epoch(max(criteria.GetBefore().AsTime().UnixMilli(), 0))
+}
+
+// hasUnknownAge reports whether criteria require an age that neither the ID of candidate nor the rule can show.
+func (r *Rule) hasUnknownAge(criteria *rpc.RetentionCriteria, candidate *Candidate) bool {
+	_, hasEpoch := idfloor.ParseEpoch(candidate.ID)
+	return !criteria.IncludesUnknownAge && !candidate.IsOld && (r.AtSites || !hasEpoch)
 }
 
 // selectFinished returns the finished candidates, in order and in the same memory.

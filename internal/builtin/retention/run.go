@@ -45,14 +45,17 @@ type Options struct {
 
 // Summary is fencetx.RetentionSummary.
 type Summary struct {
-	Cutoff                                                                   time.Time
-	FinishedCount, DeletedCount, TombstoneCount, KeptCount, UnconfirmedCount int64
+	Cutoff                                                                                    time.Time
+	FinishedCount, DeletedCount, TombstoneCount, KeptCount, UnconfirmedCount, UnknownAgeCount int64
 }
 
 // FreeFinished implements fencetx.Client.FreeFinished. raise is the dry run that resolves the criteria.
 func (c Cluster) FreeFinished(ctx context.Context, raise *rpc.RaiseFloorRequest, options Options) (Summary, error) {
 	plan, err := c.RaiseFloor(ctx, raise)
 	if err != nil {
+		return Summary{}, err
+	}
+	if err := checkClock(plan.Criteria.Before.AsTime(), time.Now(), "the clock of this client", "correct the clocks"); err != nil {
 		return Summary{}, err
 	}
 	r := &run{Options: options, cluster: c, criteria: plan.Criteria, summaryLock: make(chan struct{}, 1)}
@@ -160,7 +163,7 @@ func (r *run) followCursor(ctx context.Context, cursor string) error {
 			}
 			listed.addPage(page.Records)
 			cursor = page.Cursor
-			r.addCounts(len(page.Records), nil)
+			r.addCounts(page, nil)
 		}
 		frees.Go(func() error { return r.freeSegment(ctx, &listed) })
 	}
@@ -173,6 +176,10 @@ func (r *run) freeSegment(ctx context.Context, listed *listing) error {
 	}
 	if r.Directory == "" {
 		_, err := r.freeRecords(ctx, nil, listed.batches)
+		return err
+	}
+	// A refused run leaves no file.
+	if _, err := r.raiseFloor(); err != nil {
 		return err
 	}
 	identity, err := r.ensureIdentity()
@@ -236,7 +243,7 @@ func (r *run) freeRecords(ctx context.Context, segment *archivefile.Segment, bat
 			for _, index := range response.GetUnconfirmedIndexes() {
 				states[batchIndex][index] = archivefile.LineUnconfirmed
 			}
-			r.addCounts(0, response)
+			r.addCounts(nil, response)
 			return err
 		})
 	}
@@ -256,11 +263,12 @@ func (r *run) freeBatch(ctx context.Context, segment *archivefile.Segment, batch
 	return r.cluster.FreeBatch(ctx, BatchRequest{Segment: r.getAddress(segment, batches), BatchIndex: index, Request: encoded})
 }
 
-// addCounts accepts a nil response.
-func (r *run) addCounts(finishedCount int, response *rpc.FreeFinishedResponse) {
+// addCounts accepts nil for either argument.
+func (r *run) addCounts(page *rpc.ListFinishedResponse, response *rpc.FreeFinishedResponse) {
 	r.summaryLock <- struct{}{}
 	defer func() { <-r.summaryLock }()
-	r.summary.FinishedCount += int64(finishedCount)
+	r.summary.FinishedCount += int64(len(page.GetRecords()))
+	r.summary.UnknownAgeCount += int64(page.GetUnknownAgeCount())
 	r.summary.DeletedCount += int64(response.GetDeletedCount())
 	r.summary.TombstoneCount += int64(response.GetTombstoneCount())
 	r.summary.KeptCount += int64(response.GetKeptCount()) + int64(len(response.GetChangedIndexes()))

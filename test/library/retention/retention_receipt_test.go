@@ -258,7 +258,7 @@ func testFreeAcceptsFutureCutoff(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
 	service := f.dialService()
-	past := &rpc.RetentionCriteria{Rule: fixture.VisitRule.Name, Before: timestamppb.New(testEpoch)}
+	past := &rpc.RetentionCriteria{Rule: fixture.VisitRule.Name, Before: timestamppb.New(testEpoch), IncludesUnknownAge: true}
 	cursor, page := f.listFirstPage(service, past)
 
 	future := &rpc.RetentionCriteria{Rule: fixture.VisitRule.Name, Before: timestamppb.New(time.Now().Add(time.Hour))}
@@ -323,7 +323,7 @@ func TestServiceReportsUnconfirmedDocument(t *testing.T) {
 func testServiceReportsUnconfirmedDocument(t *testing.T) {
 	f := newRetentionFixture(t, fencetxtest.Options{})
 	f.putVisit("a", "done")
-	service, criteria := f.dialService(), &rpc.RetentionCriteria{Rule: fixture.VisitRule.Name, Before: timestamppb.New(testEpoch)}
+	service, criteria := f.dialService(), &rpc.RetentionCriteria{Rule: fixture.VisitRule.Name, Before: timestamppb.New(testEpoch), IncludesUnknownAge: true}
 	_, page := f.listFirstPage(service, criteria)
 	f.putVisit("a", "done-and-refunded")
 	fixture.RequireNoError(t, f.archiveVisits(fencetx.RetentionRequest{}))
@@ -342,24 +342,6 @@ func (f *retentionFixture) listFirstPage(service rpc.TransactionServiceClient, c
 	return plan.Msg.Cursors[0], page.Msg
 }
 
-func TestFutureFloorRefusesNewID(t *testing.T) { virtualtest.Run(t, testFutureFloorRefusesNewID) }
-
-func testFutureFloorRefusesNewID(t *testing.T) {
-	f := newRetentionFixture(t, fencetxtest.Options{})
-	fixture.RequireNoError(t, f.putOrder(newOldID(0), "done"))
-	stepClocks := func(step time.Duration) {
-		for index := range f.cluster.GetNodeCount() {
-			f.cluster.StepClock(index, step, 0)
-		}
-	}
-	stepClocks(2 * time.Hour)
-	f.archiveOrders(time.Now().Add(time.Hour), nil)
-	stepClocks(-2 * time.Hour)
-	// A floor never decreases, and it does not apply to an ID that is not a UUIDv7 (docs/reference/limits.md).
-	fixture.CheckError(t, f.putOrder(fencetx.NewID(), "open"), fencetx.ErrIDExpired)
-	fixture.RequireNoError(t, f.putOrder("order-1", "open"))
-}
-
 // One shard would need a round trip for each remote record, and so exceed the deadline.
 func TestServiceFreesBatchOfSeveralShards(t *testing.T) {
 	virtualtest.Run(t, testServiceFreesBatchOfSeveralShards)
@@ -376,7 +358,7 @@ func testServiceFreesBatchOfSeveralShards(t *testing.T) {
 	}
 	puts.Wait()
 	service := f.dialService()
-	request := &rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: fixture.BlobRule.Name, Before: timestamppb.New(testEpoch)}}
+	request := &rpc.FreeFinishedRequest{Criteria: &rpc.RetentionCriteria{Rule: fixture.BlobRule.Name, Before: timestamppb.New(testEpoch), IncludesUnknownAge: true}}
 	plan, err := service.RaiseFloor(f.ctx, connect.NewRequest(&rpc.RaiseFloorRequest{Criteria: request.Criteria}))
 	fixture.RequireNoError(t, err)
 	for _, cursor := range plan.Msg.Cursors {

@@ -83,7 +83,7 @@ func (f *retentionFixture) checkExpired(id string) {
 func (f *retentionFixture) archiveOrders(before time.Time, onProgress fencetx.ProgressFunc) fencetx.RetentionSummary {
 	f.Helper()
 	summary, err := f.client.FreeFinished(f.ctx,
-		fencetx.RetentionRequest{Rule: fixture.OrderRule.Name, Before: before, Directory: f.directory, OnProgress: onProgress})
+		fencetx.RetentionRequest{Rule: fixture.OldOrderRule.Name, Before: before, Directory: f.directory, OnProgress: onProgress})
 	fixture.RequireNoError(f.T, err)
 	return summary
 }
@@ -95,7 +95,7 @@ func (f *retentionFixture) checkDocuments(expectedStates map[string]string) {
 		expected = append(expected, fmt.Sprintf(`{"id":%q,"state":%q}`, id, state))
 	}
 	paths, _ := filepath.Glob(filepath.Join(f.directory, "*"))
-	for _, path := range paths {
+	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == "archive-index.txt" }) {
 		content, err := os.ReadFile(path)
 		fixture.RequireNoError(f.T, err)
 		actual = append(actual, strings.Fields(string(content))...)
