@@ -2,25 +2,18 @@ package tokenlist
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
-	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
-const (
-	// A node compares its list with that of one neighbour, in turn, every roundInterval. Two rounds of roundTimeout fit auth.MaxListAge.
-	roundInterval, roundTimeout = 500 * time.Millisecond, 800 * time.Millisecond
-	// A request takes no further bucket or token above maxRequestBytes.
-	maxRequestBytes = 512 << 10
-)
+// A request takes no further bucket or token above maxRequestBytes.
+const maxRequestBytes = 512 << 10
 
 // Replicator keeps a node's List equal to those of the other nodes.
 type Replicator struct {
@@ -95,75 +88,3 @@ func (r *Replicator) exchangeWith(ctx context.Context, peer ident.NodeID, change
 	return err
 }
 
-// Run compares the list with those of the node's neighbours until ctx ends, and passes the start time of each finished
-// round to confirmList. A node has at most four neighbours, whatever the size of the cluster.
-func (r *Replicator) Run(ctx context.Context, confirmList func(startTime time.Time), reportError func(error)) {
-	var saver sync.WaitGroup
-	defer saver.Wait()
-	saveRequests := make(chan struct{}, 1)
-	defer close(saveRequests)
-	saver.Go(func() {
-		for range saveRequests {
-			if err := r.saveFile(); err != nil {
-				reportError(err)
-			}
-		}
-	})
-	var layout *topology.Topology
-	var neighbours []ident.NodeID
-	var previousStartTime time.Time
-	for round := 0; ctx.Err() == nil; round++ {
-		if current := r.GetTopology(); current != layout {
-			layout, neighbours = current, current.ListOverlayPeers(r.Self)
-		}
-		startTime, selected := time.Now(), neighbours
-		switch {
-		case startTime.Sub(previousStartTime) >= auth.MaxListAge:
-			// The node has started or was paused, so it may have missed a change.
-		case r.getLength() == 0:
-			// An empty list accepts no token, and a neighbour that has one starts the exchange.
-			selected = nil
-		case len(neighbours) > 0:
-			selected = neighbours[round%len(neighbours):][:1]
-		}
-		r.runRound(ctx, layout, selected)
-		previousStartTime = startTime
-		// No peer answers a removed node, so it learns of no revocation.
-		if !layout.GetNode(r.Self).IsRemoved {
-			confirmList(startTime)
-		}
-		select {
-		case saveRequests <- struct{}{}:
-		default:
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(roundInterval - time.Since(startTime)):
-		}
-	}
-}
-
-// runRound replaces each neighbour that has not answered in half of roundTimeout with a random node, so that the failure
-// of all neighbours does not isolate this node.
-func (r *Replicator) runRound(ctx context.Context, layout *topology.Topology, neighbours []ident.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	var exchanges sync.WaitGroup
-	defer exchanges.Wait()
-	for _, neighbour := range neighbours {
-		result := make(chan error, 1)
-		exchanges.Go(func() { result <- r.exchangeWith(ctx, neighbour, nil) })
-		exchanges.Go(func() {
-			select {
-			case err := <-result:
-				if err == nil {
-					return
-				}
-			case <-time.After(roundTimeout / 2):
-			}
-			if other := layout.Nodes[rand.N(len(layout.Nodes))]; !other.IsRemoved && other.ID != r.Self && !slices.Contains(neighbours, other.ID) {
-				_ = r.exchangeWith(ctx, other.ID, nil) // The next round tries again.
-			}
-		})
-	}
-}

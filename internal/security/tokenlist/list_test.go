@@ -40,6 +40,8 @@ type testCluster struct {
 	directory    string
 	nodes        []atomic.Pointer[testNode]
 	requestCount atomic.Int64
+	// extraDelay is added to each round trip.
+	extraDelay atomic.Int64
 }
 
 func runCluster(t *testing.T, nodeCount int, runCase func(c *testCluster)) {
@@ -78,7 +80,10 @@ func (c *testCluster) startNode(index int, instance uint64) {
 	n.Replicator = &Replicator{List: list, Self: ident.NodeID(index + 1), GetTopology: func() *topology.Topology { return c.layout },
 		Send: func(ctx context.Context, peer ident.NodeID, request *adminv1.ExchangeTokensRequest) (*adminv1.ExchangeTokensResponse, error) {
 			c.requestCount.Add(1)
-			time.Sleep(roundTrip)
+			time.Sleep(roundTrip + time.Duration(c.extraDelay.Load()))
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
 			target := c.getNode(int(peer) - 1)
 			if target == nil {
 				return nil, errors.New("connection refused")
@@ -177,6 +182,39 @@ func TestRestartedNodeAcceptsNoRevokedToken(t *testing.T) {
 	})
 }
 
+func TestDistantNodeAcceptsNoRevokedToken(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		revoked := c.issueToken("a")
+		c.stopNode(2)
+		c.revokeToken("a")
+		issued := c.issueToken("b")
+		c.extraDelay.Store(int64(roundTimeout))
+		c.startNode(2, testInstance)
+		c.expectCode(txerror.Unauthenticated, revoked, 2)
+		c.expectCode(0, issued, 2)
+	})
+}
+
+func TestCutOffNodeAcceptsNoRevokedToken(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) {
+		revoked, kept := c.issueToken("a"), c.issueToken("b")
+		c.getNode(2).isCutOff.Store(true)
+		c.revokeToken("a")
+		time.Sleep(auth.MaxListAge)
+		c.expectCode(txerror.Unavailable, revoked, 2)
+		for range 100 {
+			startTime := time.Now()
+			c.expectCode(0, kept, 0, 1)
+			if waitTime := time.Since(startTime); waitTime > 0 {
+				c.Fatalf("a token waited for %s at a node that reaches another", waitTime)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.getNode(2).isCutOff.Store(false)
+		c.expectCode(txerror.Unauthenticated, revoked, 2)
+	})
+}
+
 func TestOldCopyRevivesNoToken(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) {
 		token := c.issueToken("a")
@@ -198,6 +236,8 @@ func TestRevocationIsDurable(t *testing.T) {
 		}
 		c.checkSetup(os.WriteFile(c.getPath(1), content, 0o600))
 		c.startNode(1, testInstance)
+		c.checkSetup(os.RemoveAll(c.getPath(2)))
+		c.startNode(2, testInstance)
 		c.expectCode(txerror.Unauthenticated, token, 1)
 		if c.getNode(1).getLength() != 1 {
 			c.Error("the node has lost its list")
@@ -251,14 +291,16 @@ func TestRecoverySuspendsTokens(t *testing.T) {
 		survivor := c.getNode(2)
 		survivor.SetCluster(testInstance, 1)
 		c.expectError(txerror.Unavailable, survivor.ResumeAfterRecovery(c.Context(), 0))
+		// A recovery needs a second node, which may be empty.
+		c.checkSetup(os.Remove(c.getPath(1)))
+		c.startNode(1, testInstance)
+		c.getNode(1).SetCluster(testInstance, 1)
 		c.expectCode(txerror.Unavailable, revoked)
 		_, err := survivor.Resume(c.Context(), []string{"b"})
 		c.checkSetup(err)
 		c.expectCode(0, kept)
 
 		// A later recovery with a majority resumes only the tokens that it has suspended itself.
-		c.checkSetup(os.Remove(c.getPath(1)))
-		c.startNode(1, testInstance)
 		c.getNode(1).SetCluster(testInstance, 2)
 		survivor.SetCluster(testInstance, 2)
 		c.expectError(0, survivor.ResumeAfterRecovery(c.Context(), 1))
