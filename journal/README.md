@@ -433,7 +433,9 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A follower with an empty disk counted as continuous](bug-new-wiped-follower-is-continuous.md)
 - [A withdrawn skip hid a rejection](bug-new-withdrawn-skip.md)
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
+- [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
+- [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)
 - [A failed required Add contradicted the rest of its view](suspicion-02-required-failure-without-lock.md)

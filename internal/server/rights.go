@@ -36,6 +36,13 @@ var nodeRoutes = map[string]bool{
 	adminv1.AccessServiceCopyAuditEntriesProcedure: true,
 }
 
+// holdRoutes has freight's methods that renew or end a hold. A rate limit would abort the hold, or prolong its locks.
+var holdRoutes = map[string]bool{
+	"/fencetx.freight.v1.FreightService/KeepAlive":  true,
+	"/fencetx.freight.v1.FreightService/CommitHold": true,
+	"/fencetx.freight.v1.FreightService/AbortHold":  true,
+}
+
 // authorizeRoute checks the rights, the list of methods and the rate limit of caller, whose request matches pattern.
 // It reports whether the request belongs in the audit log.
 func authorizeRoute(caller *auth.Caller, pattern string, request *http.Request) (isAudited bool, err error) {
@@ -58,7 +65,7 @@ func authorizeRoute(caller *auth.Caller, pattern string, request *http.Request) 
 	if err == nil {
 		err = caller.CheckPath(path)
 	}
-	if err == nil {
+	if err == nil && !holdRoutes[path] {
 		err = caller.CountRequest()
 	}
 	return isAudited, err

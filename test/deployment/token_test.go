@@ -157,6 +157,13 @@ func checkRateLimit(d *deployment) {
 			d.t.Errorf("%s has no rate limit", request[0])
 		}
 	}
+	for _, method := range []string{"KeepAlive", "CommitHold", "AbortHold"} {
+		for range 20 {
+			if _, text := sendRequest(client, d.getURL(0)+freightPath+method, "{}"); strings.Contains(text, "rate limit") {
+				d.t.Fatalf("%s was refused: %s", method, text)
+			}
+		}
+	}
 }
 
 func checkLesserRights(d *deployment) {

@@ -87,4 +87,3 @@ func (r *Replicator) exchangeWith(ctx context.Context, peer ident.NodeID, change
 	}
 	return err
 }
-
