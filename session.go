@@ -261,17 +261,15 @@ func (s *Session) Abort(ctx context.Context) error {
 
 func (s *Session) sendAbort(ctx context.Context) error {
 	cause := &Error{Code: CodeAborted, Message: "Session.Abort was called"}
-	s.updateState(func(state *sessionState) {
-		// A required operation that a timeout interrupts counts as failed.
-		if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			state.markDiscarded()
-		}
-		state.markFailed(cause)
-	})
+	s.markDiscarded(ctx)
+	s.updateState(func(state *sessionState) { state.markFailed(cause) })
 	if s.parent == nil && s.principal != nil {
 		s.recordFailure(cause)
 	}
 	request := protocol.Request{Kind: protocol.RequestAbort}
+	if s.parent != nil && hasTimedOut(ctx) {
+		request.Arguments = []byte(protocol.AbortAfterTimeout)
+	}
 	response, err := s.sendUntilDecided(context.WithoutCancel(ctx), request, abortTimeout, nil)
 	// The context of a subtransaction ends only now. The cancellation of a required operation that overtook the abort
 	// would count as its failure.
@@ -318,6 +316,10 @@ func (s *Session) sendUntilDecided(ctx context.Context, request protocol.Request
 // sendOperation sends a request that must not run twice.
 func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (protocol.Response, error) {
 	if cause := context.Cause(s.ctx); cause != nil {
+		if errors.Is(cause, ErrAlreadyCommitted) {
+			// A renewal has reported another holder's commit.
+			s.recordFailure(cause)
+		}
 		return protocol.Response{}, cause
 	}
 	if err := txerror.ConvertContext(ctx); err != nil {
@@ -338,8 +340,9 @@ func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (
 			s.recordFailure(ErrAlreadyCommitted)
 			return response, ErrAlreadyCommitted
 		case response.Outcome == protocol.OutcomeChildAborted:
-			s.updateState((*sessionState).markDiscarded)
-			s.recordAbort(response.Err)
+			// The parent cannot commit until the calls of s are quiesced, so Abort must still wait for that.
+			s.markDiscarded(ctx)
+			s.recordFailure(response.Err)
 			return response, response.Err
 		case response.Outcome == protocol.OutcomeAborted:
 			s.recordAbort(response.Err)

@@ -24,7 +24,7 @@ type sessionChild struct {
 	// caller started the child, which matters to a resumed Session.
 	caller *auth.Caller
 	// interrupt ends the context of the child's goroutine. hasBody reports that this runs user code.
-	interrupt context.CancelFunc
+	interrupt context.CancelCauseFunc
 	hasBody   bool
 	// isUndone reports that the coordinator has confirmed the child's cancellation.
 	isUndone atomic.Bool
@@ -44,7 +44,7 @@ type sessionChild struct {
 type childRunner func(ctx context.Context, c *sessionChild) ([]byte, error)
 
 // addChild returns a child that the caller finishes.
-func (s *Session) addChild(interrupt context.CancelFunc) *sessionChild {
+func (s *Session) addChild(interrupt context.CancelCauseFunc) *sessionChild {
 	c := &sessionChild{parent: s, id: rand.Uint64() | 1, interrupt: interrupt, done: make(chan struct{})}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -54,7 +54,7 @@ func (s *Session) addChild(interrupt context.CancelFunc) *sessionChild {
 
 // addFailedChild returns a child that has failed with err.
 func (s *Session) addFailedChild(err error) *sessionChild {
-	c := s.addChild(func() {})
+	c := s.addChild(func(error) {})
 	c.runErr = err
 	close(c.done)
 	return c
@@ -62,7 +62,7 @@ func (s *Session) addFailedChild(err error) *sessionChild {
 
 // startChild runs run on a new goroutine. The caller cannot recover its panic, so that fails the child, as in a procedure.
 func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	c := s.addChild(cancel)
 	c.caller = auth.GetCaller(ctx)
 	go runRecovering(func() (err error) {
@@ -70,7 +70,7 @@ func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild
 		return err
 	}, func(err error) {
 		c.runErr = err
-		cancel()
+		cancel(nil)
 		close(c.done)
 	})
 	return c
@@ -110,7 +110,7 @@ func (c *sessionChild) waitUntilDone(ctx context.Context) {
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		c.interrupt()
+		c.interrupt(txerror.ConvertContext(ctx))
 		<-c.done
 	}
 }
@@ -239,7 +239,7 @@ func (c *sessionChild) undoChild(cause error, arguments string) {
 	c.outcome.MarkFailed()
 	c.err = cause
 	if c.hasBody {
-		c.interrupt()
+		c.interrupt(nil)
 	}
 }
 

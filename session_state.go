@@ -2,6 +2,8 @@ package fencetx
 
 import (
 	"cmp"
+	"context"
+	"errors"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -64,9 +66,6 @@ func (s *sessionState) markFailed(failure error) {
 	}
 }
 
-// markDiscarded precedes the markFailed of an abort that the caller or another holder has requested.
-func (s *sessionState) markDiscarded() { s.isDiscarded = s.isDiscarded || s.phase == sessionOpen }
-
 // markCommitted keeps another holder's commit apart, because that may lack work of this Session.
 func (s *sessionState) markCommitted(timestamp Timestamp) {
 	*s = sessionState{phase: sessionCommitted, timestamp: timestamp, isCommittedByOther: s.isCommittedByOther || !s.mayHaveCommitted()}
@@ -110,6 +109,19 @@ func (s *Session) updateState(transition func(*sessionState)) sessionState {
 	defer s.mutex.Unlock()
 	transition(&s.state)
 	return s.state
+}
+
+// markDiscarded precedes the markFailed of an abort that the caller or another holder has requested. It has no effect
+// after a timeout of ctx, because a required operation that a timeout interrupts counts as failed.
+func (s *Session) markDiscarded(ctx context.Context) {
+	if !hasTimedOut(ctx) {
+		s.updateState(func(state *sessionState) { state.isDiscarded = state.isDiscarded || state.phase == sessionOpen })
+	}
+}
+
+// hasTimedOut also reports the context of a future whose Wait has timed out.
+func hasTimedOut(ctx context.Context) bool {
+	return errors.Is(ctx.Err(), context.DeadlineExceeded) || errors.Is(context.Cause(ctx), context.DeadlineExceeded)
 }
 
 // recordFailure prevents the commit of s and stops its renewal.

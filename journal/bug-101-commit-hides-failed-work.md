@@ -13,4 +13,4 @@ Keeping the success for a holder that had only called `Abort` was considered. Ty
 
 **Cost.** An operation that meets a pending commit waits for its outcome. A plain JSON client has no state at the coordinator, so it must still read the error of each request.
 
-**Test.** `TestCommitHidesFailedWork` fails in all five cases without the fix. The table of `TestHolderCases` has the late operations.
+**Test.** `TestCommitHidesFailedWork` fails in all six cases without the fix. The table of `TestHolderCases` has the late operations.

@@ -10,8 +10,12 @@ A resumed session may not know that, so the coordinator says so in its answer to
 Ignoring that abort for every aborted handle would be wrong. A service that loses a result first aborts its own handle, and its required failure must still count. Its request therefore says whether it may have done so.
 A subtransaction's context now ends after its abort is answered, because the coordinator counts a cancellation that arrives first as a failure. If code cancels that context by itself, the operation can still count, which only aborts.
 
+The first version had two faults, which more cases of the test showed. A `Wait` that timed out passed for a cancellation, so the transaction committed without the required write in 20 of 20 runs. Such an abort now tells the coordinator
+that it follows a timeout, and the engine's own rule counts the operation before the abort is answered. Also, a child that learned of its abort from an operation sent no `Abort`, and so did not wait for its calls to be quiesced.
+Its parent's commit was then refused in 4 of 20 runs.
+
 **The renewal.** A `Commit` with an ended context sent nothing and left the session open, but removed it from the renewer. Now only an outcome, known or unknown, does that.
 
-**Cost.** One more value of `Outcome` and one more argument of an abort, which earlier clients ignore. A subtransaction's context ends one round trip later.
+**Cost.** One more value of `Outcome` and two more arguments of an abort. A subtransaction's context ends one round trip later.
 
 **Tests.** `TestLateServiceAbortsOwner`, `TestInterruptedRequirementAbortsSession` and `TestUnsentCommitStopsRenewal`. `TestOwnAbortHidesRequiredFailure` guards the other direction.

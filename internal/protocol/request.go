@@ -68,6 +68,10 @@ const (
 	AbortTopLevel = "top-level"
 )
 
+// AbortAfterTimeout is the Arguments of a RequestAbort for a subtransaction whose timeout has passed in the client. The
+// required operations that it interrupts count as failed.
+const AbortAfterTimeout = "timeout"
+
 // EncodeKeepParent returns the Arguments of a RequestBeginChild with Request.FailsParent, and of the RequestAbort that
 // discards that subtransaction, while it is open, without failing its parent. Both need the same key.
 func EncodeKeepParent(key uint64) []byte { return strconv.AppendUint([]byte("keep-parent "), key, 10) }

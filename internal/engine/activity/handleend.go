@@ -47,9 +47,12 @@ func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protoco
 			a.self.outcome.MarkReported()
 		}
 	}
-	if isCommit {
+	switch {
+	case isCommit:
 		a.handleReturn(nil, nil)
-	} else {
+	case string(request.Arguments) == protocol.AbortAfterTimeout:
+		a.fenceActivity(errClientTimeout)
+	default:
 		a.fenceActivity(errClientAborted)
 	}
 }

@@ -17,6 +17,9 @@ const maxHandles = 1 << 16
 // errClientAborted is the cause of an activity that its client aborted.
 var errClientAborted = txerror.New(txerror.Aborted, "the client aborted the transaction")
 
+// errClientTimeout replaces errClientAborted for protocol.AbortAfterTimeout.
+var errClientTimeout = txerror.NewTimeout(txerror.Aborted, "the client aborted the subtransaction after a timeout")
+
 // session is the part of a root that only an interactive transaction has. Its activities have no
 // body: the client's requests act for them.
 type session struct {

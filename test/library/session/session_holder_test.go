@@ -195,6 +195,12 @@ func testCommitHidesFailedWork(t *testing.T) {
 			fixture.CheckError(t, owner.RunChild(ctx, addOne), fencetx.ErrAlreadyCommitted)
 			return owner
 		},
+		"operation after a renewal": func(owner *fencetx.Session) *fencetx.Session {
+			commitInOtherHolder(owner)
+			fixture.ReceiveValue(ctx, t, owner.GetContext().Done())
+			fixture.CheckError(t, addOne(ctx, owner.Tx), fencetx.ErrAlreadyCommitted)
+			return owner
+		},
 		"future after its own commit": func(owner *fencetx.Session) *fencetx.Session {
 			commitSession(ctx, t, owner)
 			owner.StartChild(ctx, addOne)

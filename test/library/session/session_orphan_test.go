@@ -84,6 +84,15 @@ func testInterruptedRequirementAbortsSession(t *testing.T) {
 		fixture.CheckError(t, <-released, nil)
 	}()
 	addRequired := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Add(ctx, key, 1, 0, 9, fencetx.Required()) }
+	addInChild := func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, addRequired) }
+	waitUntilTimeout := func(body fixture.TxFunc) fixture.TxFunc {
+		return func(ctx context.Context, tx *fencetx.Tx) error {
+			waitContext, cancel := context.WithTimeout(ctx, lockWaitTime)
+			defer cancel()
+			_, err := tx.StartChild(ctx, body).Wait(waitContext)
+			return err
+		}
+	}
 	cancelChild := func(body fixture.TxFunc) fixture.TxFunc {
 		return func(ctx context.Context, tx *fencetx.Tx) error {
 			future := tx.StartChild(ctx, body)
@@ -97,7 +106,7 @@ func testInterruptedRequirementAbortsSession(t *testing.T) {
 		expected error
 	}{
 		"canceled child":      {cancelChild(addRequired), nil},
-		"canceled grandchild": {cancelChild(func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, addRequired) }), nil},
+		"canceled grandchild": {cancelChild(addInChild), nil},
 		"operation after Cancel": {cancelChild(func(ctx context.Context, tx *fencetx.Tx) error {
 			<-ctx.Done()
 			return addRequired(ctx, tx)
@@ -115,18 +124,22 @@ func testInterruptedRequirementAbortsSession(t *testing.T) {
 			_, err := tx.StartChild(ctx, addRequired).Wait(ctx)
 			return err
 		}, fencetx.ErrInvalidArgument},
+		"timeout of Wait":                 {waitUntilTimeout(addRequired), fencetx.ErrInvalidArgument},
+		"timeout of Wait in a grandchild": {waitUntilTimeout(addInChild), fencetx.ErrInvalidArgument},
 	} {
-		body := func(ctx context.Context, tx *fencetx.Tx) error {
-			_ = test.program(ctx, tx)
-			// The orphan handles its error meanwhile.
-			time.Sleep(lockWaitTime)
-			return nil
-		}
-		if err := fixture.RunRoot(ctx, client, body); !errors.Is(err, test.expected) {
-			t.Errorf("%s: the procedure returned %v, expected %v", name, err, test.expected)
-		}
-		if err := client.RunTransaction(ctx, body); !errors.Is(err, test.expected) {
-			t.Errorf("%s: the session returned %v, expected %v", name, err, test.expected)
+		// The orphan handles its error before or after the commit begins.
+		for _, delay := range []time.Duration{lockWaitTime, 0} {
+			body := func(ctx context.Context, tx *fencetx.Tx) error {
+				_ = test.program(ctx, tx)
+				time.Sleep(delay)
+				return nil
+			}
+			if err := fixture.RunRoot(ctx, client, body); !errors.Is(err, test.expected) {
+				t.Errorf("%s, delay %s: the procedure returned %v, expected %v", name, delay, err, test.expected)
+			}
+			if err := client.RunTransaction(ctx, body); !errors.Is(err, test.expected) {
+				t.Errorf("%s, delay %s: the session returned %v, expected %v", name, delay, err, test.expected)
+			}
 		}
 	}
 }
