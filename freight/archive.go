@@ -139,12 +139,10 @@ func deleteFallbacks(ctx context.Context, tx *fencetx.Tx, candidates []fencetx.C
 	for index := range operations {
 		operations[index].kind = operationDelete
 	}
-	for round := range slices.Chunk(operations, maxRoundOperations) {
-		if _, err := executeOperations(ctx, tx, round); err != nil {
-			return err
-		}
-	}
-	return nil
+	return runRounds(ctx, tx, len(operations), func(ctx context.Context, tx *fencetx.Tx, start, end int) error {
+		_, err := executeOperations(ctx, tx, operations[start:end])
+		return err
+	})
 }
 
 func selectRejections(_ context.Context, _ *fencetx.Tx, _ fencetx.Criteria, candidates []fencetx.Candidate) error {

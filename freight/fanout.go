@@ -138,24 +138,48 @@ func executeWithID(ctx context.Context, tx *fencetx.Tx, operations []operation, 
 	return outcomes, selectError(insertErr, err)
 }
 
-// maxRoundOperations keeps a call of executeProcedure below the limit of an input, with names of any length.
-const maxRoundOperations = 3000
+const (
+	// maxRoundOperations keeps a call of executeProcedure below the limit of an input, with names of any length.
+	maxRoundOperations = 3000
+	// maxParallelRounds covers the fallback records of a full page of the largest bookings.
+	maxParallelRounds = 16
+)
 
-// readValues is executeOperations with an outcome for every operation, and for any number of those. It takes a round for
-// each maxRoundOperations.
+// readValues is executeOperations with an outcome for every operation, and for any number of those.
 func readValues(ctx context.Context, tx *fencetx.Tx, reads []operation) ([]outcome, error) {
 	values := make([]outcome, len(reads))
-	for start := 0; start < len(reads); start += maxRoundOperations {
-		outcomes, err := executeOperations(ctx, tx, reads[start:min(start+maxRoundOperations, len(reads))])
-		if err != nil {
-			return nil, err
-		}
+	err := runRounds(ctx, tx, len(reads), func(ctx context.Context, tx *fencetx.Tx, start, end int) error {
+		outcomes, err := executeOperations(ctx, tx, reads[start:end])
 		for _, result := range outcomes {
 			result.index += start
 			values[result.index] = result
 		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return values, nil
+}
+
+// runRounds calls runRound with the bounds of each maxRoundOperations of operationCount operations. Several rounds run in
+// parallel children of tx, because their round trips would add up to more than a deadline.
+func runRounds(ctx context.Context, tx *fencetx.Tx, operationCount int, runRound func(ctx context.Context, tx *fencetx.Tx, start, end int) error) (err error) {
+	if operationCount > 0 && operationCount <= maxRoundOperations {
+		return runRound(ctx, tx, 0, operationCount)
+	}
+	for next := 0; next < operationCount && err == nil; {
+		var children []*fencetx.Future[struct{}]
+		for ; next < operationCount && len(children) < maxParallelRounds; next += maxRoundOperations {
+			start, end := next, min(next+maxRoundOperations, operationCount)
+			children = append(children, tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error { return runRound(ctx, tx, start, end) }))
+		}
+		for _, child := range children {
+			_, childErr := child.Wait(ctx)
+			err = cmp.Or(err, childErr)
+		}
+	}
+	return err
 }
 
 // fanOut is the reusable memory of executeOperations.

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -16,6 +17,13 @@ const (
 	// A page examines bookings in at most maxListingRounds rounds. Each is four times as large as the last.
 	maxListingRounds = 4
 )
+
+// hasTimeForRound reports whether a page that has begun at startTime may start the round with that index. A snapshot lasts
+// only one deadline, and a short page has a cursor.
+func hasTimeForRound(round int, startTime time.Time) bool {
+	const minRounds, maxDuration = 2, time.Second
+	return round < minRounds || time.Since(startTime) < maxDuration
+}
 
 // orderedListing reads the bookings of one or more terms in the order of their IDs, and keeps those that match.
 type orderedListing struct {
@@ -65,7 +73,7 @@ func (l *orderedListing) readPage(ctx context.Context, tx *fencetx.Tx) (page fen
 	}
 	limit, byteCount := cmp.Or(l.query.Limit, fencetx.DefaultPageLimit), 0
 	lookup := fencetx.Lookup{Order: cmp.Or(l.query.Order, fencetx.OrderAscending), After: string(lastName), Limit: limit}
-	for round, isFull := 0, false; round < maxListingRounds && !isFull; round++ {
+	for round, isFull, startTime := 0, false, time.Now(); round < maxListingRounds && !isFull && hasTimeForRound(round, startTime); round++ {
 		records, hasMore, err := l.readRound(ctx, tx, lookup)
 		if err != nil {
 			return page, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"github.com/galloway-freight/fencetx"
 )
@@ -14,6 +15,8 @@ const (
 	// One page reads at most maxWindowRounds batches of windows. Each is four times as long as the last, up to maxWindowBatch.
 	maxWindowRounds = 6
 	maxWindowBatch  = 4000
+	// After a first round of more than slowRoundDuration, the second has maxWindowBatch, because it may be the last.
+	slowRoundDuration = 200 * time.Millisecond
 )
 
 // FindFreeWindowsProcedure is Client.FindFreeWindows for an application's own transaction, which it leaves with a
@@ -68,7 +71,7 @@ func (c *composer) findFreeWindows(ctx context.Context, tx *fencetx.Tx, query Wi
 	// The bounds are unsigned, because the end of an unbounded range is one above the highest window.
 	limit, next, end := cmp.Or(query.Limit, fencetx.DefaultPageLimit), uint64(query.StartWindow), cmp.Or(uint64(query.EndWindow), math.MaxInt64+1)
 	page, batchLength := WindowPage{Windows: []int64{}}, uint64(limit+limit/4+8)
-	for range maxWindowRounds {
+	for round, startTime := 0, time.Now(); round < maxWindowRounds && hasTimeForRound(round, startTime); round++ {
 		isFree, firstOpen, err := readFreeWindows(ctx, tx, berth, int64(next), int64(min(batchLength, end-next)))
 		if err != nil {
 			return WindowPage{}, err
@@ -87,6 +90,9 @@ func (c *composer) findFreeWindows(ctx context.Context, tx *fencetx.Tx, query Wi
 			break
 		}
 		batchLength = min(4*batchLength, maxWindowBatch)
+		if round == 0 && time.Since(startTime) > slowRoundDuration {
+			batchLength = maxWindowBatch
+		}
 	}
 	page.NextWindow = int64(next)
 	return page, nil

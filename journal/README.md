@@ -216,6 +216,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
+- [`archive`, `list-bookings` and `free-windows` never finished over long round trips](bug-147-pages-exceed-deadline.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [A run under wrong clocks refused every new UUIDv7](bug-150-wrong-clocks-raise-floor.md)
 - [An orphan's required operation aborted its owner, and an unsent `Commit` ended a renewal](bug-152-orphan-aborts-owner.md)
