@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,17 +43,23 @@ func formatPoint(point *continuous.Point) string {
 }
 
 func printPeriod(ctx context.Context, command *cobra.Command, destination *continuous.Destination) error {
-	earliest, err := destination.SelectEarliest(ctx)
+	periods, err := destination.ListPeriods(ctx)
 	if err != nil {
 		return err
 	}
-	latest, err := destination.SelectLatest(ctx)
-	if err != nil {
-		return err
+	var pointCount uint64
+	var descriptions []string
+	for _, period := range periods {
+		description := fmt.Sprintf("from %s to %s", period.EarliestTime.Format(backupTimeFormat), period.LatestTime.Format(backupTimeFormat))
+		if period.IsAmbiguous {
+			description += " (ambiguous, because the clocks have gone back)"
+		}
+		pointCount, descriptions = pointCount+period.PointCount, append(descriptions, description)
 	}
-	from, to := earliest.Header.CreatedAt, latest.Header.CreatedAt
-	return PrintResult(command, map[string]any{"earliestTime": from, "latestTime": to, "pointCount": latest.Number - earliest.Number + 1},
-		fmt.Sprintf("a continuous backup with %d points, from %s to %s", latest.Number-earliest.Number+1, from.Format(backupTimeFormat), to.Format(backupTimeFormat)))
+	// The two times are those of the last period, so that no gap lies between them.
+	last := periods[len(periods)-1]
+	return PrintResult(command, map[string]any{"earliestTime": last.EarliestTime, "latestTime": last.LatestTime, "pointCount": pointCount, "periods": periods},
+		fmt.Sprintf("a continuous backup with %d points, %s", pointCount, strings.Join(descriptions, ",\nand ")))
 }
 
 func selectPoint(ctx context.Context, command *cobra.Command, destination *continuous.Destination, at string) (*continuous.Plan, error) {

@@ -309,6 +309,8 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
+- [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
+- [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
@@ -437,6 +439,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
+- [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)
 - [A failed required Add contradicted the rest of its view](suspicion-02-required-failure-without-lock.md)

@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 )
@@ -46,6 +47,29 @@ func (c *catalog) listSegments(ctx context.Context, directory uint64) (numbers [
 	return numbers, err
 }
 
+// listAllSegments hides the latency of later calls of listSegments.
+func (c *catalog) listAllSegments(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelRequests)
+	listings := make([][]uint64, len(c.directories))
+	for index, directory := range c.directories {
+		var isListed bool
+		if listings[index], isListed = c.segments[directory]; !isListed {
+			group.Go(func() (err error) {
+				listings[index], err = c.listNumbers(ctx, getSegmentDirectory(directory), segmentNameFormat)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, directory := range c.directories {
+		c.segments[directory] = listings[index]
+	}
+	return nil
+}
+
 // findLastMissingSegment returns the last number from first to last that has no segment, or 0. first is positive.
 func (c *catalog) findLastMissingSegment(ctx context.Context, first, last uint64) (uint64, error) {
 	for number := last; number >= first; number-- {
@@ -77,10 +101,10 @@ func (c *catalog) findIntactPoint(ctx context.Context, number uint64) (*Point, e
 	return nil, nil
 }
 
-// findNeighbours returns the last point with an intact header whose Header.CreatedAt is at most limit, and the next such
-// point. Either may be nil.
-func (c *catalog) findNeighbours(ctx context.Context, limit time.Time) (before, after *Point, _ error) {
-	for low, high := uint64(1), c.lastNumber; low <= high; {
+// findNeighbours returns the last point with an intact header from low to high that is not isLater, and the next such
+// point, whose number may exceed high. Either may be nil. isLater must not turn false as the numbers ascend.
+func (c *catalog) findNeighbours(ctx context.Context, low, high uint64, isLater func(*Point) bool) (before, after *Point, _ error) {
+	for low = max(low, 1); low <= high; {
 		middle := low + (high-low)/2
 		point, err := c.findIntactPoint(ctx, middle)
 		switch {
@@ -88,7 +112,7 @@ func (c *catalog) findNeighbours(ctx context.Context, limit time.Time) (before, 
 			return nil, nil, err
 		case point == nil:
 			high = middle - 1
-		case point.Header.CreatedAt.After(limit):
+		case isLater(point):
 			after, high = point, middle-1
 		default:
 			before, low = point, point.Number+1
@@ -97,12 +121,12 @@ func (c *catalog) findNeighbours(ctx context.Context, limit time.Time) (before, 
 	return before, after, nil
 }
 
-// findLastIntactPoint returns nil if no segment has an intact header.
-func (c *catalog) findLastIntactPoint(ctx context.Context) (*Point, error) {
-	if point, err := c.findIntactPoint(ctx, c.lastNumber); point != nil || err != nil {
+// findLastIntactPoint returns nil if no segment up to the number limit has an intact header.
+func (c *catalog) findLastIntactPoint(ctx context.Context, limit uint64) (*Point, error) {
+	if point, err := c.findIntactPoint(ctx, limit); err != nil || point != nil && point.Number == limit {
 		return point, err
 	}
-	point, _, err := c.findNeighbours(ctx, time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))
+	point, _, err := c.findNeighbours(ctx, 1, limit, func(p *Point) bool { return p.Number > limit })
 	return point, err
 }
 

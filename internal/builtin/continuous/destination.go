@@ -2,7 +2,6 @@ package continuous
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -50,60 +49,6 @@ func getBaseName(number uint64, shard ident.GroupID) string {
 func (d *Destination) IsContinuous(ctx context.Context) (bool, error) {
 	names, err := d.Tree.ListEntries(ctx, "")
 	return slices.Contains(names, ownerName) || slices.Contains(names, segmentDirectory), err
-}
-
-// owner is the content of the file ownerName.
-type owner struct {
-	Instance    uint64 `json:"instance,string"`
-	LegacyID    uint64 `json:"legacyId,omitempty,string"`
-	IsEncrypted bool   `json:"encrypted"`
-}
-
-func (j *Job) getOwner() owner {
-	return owner{Instance: j.Source.Instance, LegacyID: j.Source.LegacyID, IsEncrypted: len(j.Recipients) > 0}
-}
-
-// claim makes the cluster of job the owner of an empty destination, and otherwise checks that it is.
-func (d *Destination) claim(ctx context.Context, job *Job) error {
-	if err := d.Tree.CheckRoot(ctx); errors.Is(err, objectstore.ErrRootIsObject) {
-		return newArgumentError("%v", err)
-	} else if err != nil {
-		return err
-	}
-	names, err := d.Tree.ListEntries(ctx, "")
-	if err == nil && len(names) == 0 {
-		if err = d.Tree.CreateDirectory(""); err == nil {
-			err = d.Tree.CreateFile(ctx, ownerName, func(output io.Writer) error { return json.NewEncoder(output).Encode(job.getOwner()) })
-		}
-	} else if err == nil && !slices.Contains(names, ownerName) {
-		return newArgumentError("the destination has %q, and is not that of a continuous backup; choose an empty one", names[0])
-	}
-	if err == nil || errors.Is(err, objectstore.ErrReplaced) {
-		err = d.checkOwner(ctx, job)
-	}
-	if err != nil {
-		return err
-	}
-	return d.Tree.CreateDirectory(segmentDirectory)
-}
-
-// checkOwner also detects a file:// destination that this node does not share.
-func (d *Destination) checkOwner(ctx context.Context, job *Job) error {
-	file, err := d.Tree.OpenFile(ctx, ownerName)
-	if err != nil {
-		return err
-	}
-	var actual owner
-	if err := errors.Join(json.NewDecoder(file).Decode(&actual), file.Close()); err != nil {
-		return fmt.Errorf("read %s: %w", ownerName, err)
-	}
-	switch expected := job.getOwner(); {
-	case actual.Instance != expected.Instance || actual.LegacyID != expected.LegacyID:
-		return newArgumentError("the destination has the continuous backup of another cluster; choose an empty one, also after a restore")
-	case actual.IsEncrypted && !expected.IsEncrypted:
-		return newArgumentError("the continuous backup in the destination is encrypted; give --recipient, or choose another destination")
-	}
-	return nil
 }
 
 // writeFile returns the size of the plaintext.

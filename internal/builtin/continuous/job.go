@@ -160,6 +160,12 @@ func (c Cluster) StopJob(ctx context.Context) error {
 
 var errJobChanged = &txerror.Error{Code: txerror.InvalidArgument, Reason: "backup_job_changed", Message: "another command has changed the continuous backup"}
 
+// isRefusal reports whether err is from newArgumentError.
+func isRefusal(err error) bool {
+	failure, isTransactionError := errors.AsType[*txerror.Error](err)
+	return isTransactionError && failure.Code == txerror.InvalidArgument
+}
+
 func isRetryable(err error) bool {
 	failure, isTransactionError := errors.AsType[*txerror.Error](err)
 	return isTransactionError && failure.GetRetryClass() != txerror.RetryNever

@@ -16,7 +16,7 @@ const TimeFormat = "2006-01-02T15:04:05.000Z07:00"
 // Point describes one snapshot. It is the header of a segment.
 type Point struct {
 	// Header has the point's random ID, its timestamp and its cluster. The point has no transaction that began after
-	// Header.CreatedAt, which ascends with Number.
+	// Header.CreatedAt, which ascends with Number from ClockStart on.
 	Header backup.Header `json:"-"`
 	// Number counts the points of a destination from 1.
 	Number     uint64 `json:"number"`
@@ -29,6 +29,14 @@ type Point struct {
 	Shards     []ShardState  `json:"shards"`
 	// Retention is that of the job, which a later job inherits.
 	Retention time.Duration `json:"retentionNs,omitempty"`
+	// ClockStart is the Number of the last point at which cluster time has gone back, or 0.
+	ClockStart uint64 `json:"clockStart,omitempty"`
+	// PeriodStart is the Number of the last point that has followed a gap or lacked a shard of its predecessor.
+	PeriodStart uint64 `json:"periodStart,omitempty"`
+	// Elapsed sums the time for which collectors have run until Header.CreatedAt, on their monotonic clocks.
+	Elapsed time.Duration `json:"elapsedNs,omitempty"`
+	// isEncrypted describes the file from which the point was read.
+	isEncrypted bool
 }
 
 // Round is the period since the collector last asked every shard for a base.
@@ -71,7 +79,7 @@ func (p *Point) getHeader(part any) backup.Header {
 }
 
 func decodePoint(header backup.Header, number uint64) (*Point, error) {
-	p := &Point{Header: header}
+	p := &Point{Header: header, isEncrypted: header.IsEncrypted}
 	p.Header.Part, p.Header.IsEncrypted, p.Header.Recipients = "", false, ""
 	if err := json.Unmarshal([]byte(header.Part), p); err != nil || p.Number != number || len(p.Shards) == 0 {
 		return nil, backup.NewDamaged("the file is not the segment of point %d", number)
@@ -89,6 +97,31 @@ func (p *Point) findShard(shard ident.GroupID) *ShardState {
 // hasSameHistory reports whether no forced recovery and no stop of the job lies between p and other.
 func (p *Point) hasSameHistory(other *Point) bool {
 	return p.JobID == other.JobID && p.Generation == other.Generation
+}
+
+// followsWithoutGap reports whether every time from previous to p selects one of the two.
+func (p *Point) followsWithoutGap(previous *Point) bool {
+	return p.ClockStart == previous.ClockStart && describeGap(p.Header.CreatedAt, previous, p) == ""
+}
+
+// setTimes sets Header.CreatedAt to at least endedAt, and the fields that relate p to previous, which may be nil.
+// duration is the monotonic time since previous, or since the collector's start if that is later.
+func (p *Point) setTimes(previous *Point, endedAt time.Time, duration time.Duration) {
+	p.Header.CreatedAt, p.PeriodStart = endedAt, p.Number
+	if previous == nil {
+		return
+	}
+	p.ClockStart, p.Elapsed = previous.ClockStart, previous.Elapsed+duration
+	switch next := previous.Header.CreatedAt.Add(time.Millisecond); {
+	case !endedAt.Before(next):
+	case next.Sub(p.Time) <= MaxPointAge:
+		p.Header.CreatedAt = next
+	default:
+		p.ClockStart = p.Number
+	}
+	if p.followsWithoutGap(previous) && !slices.ContainsFunc(previous.Shards, func(state ShardState) bool { return p.findShard(state.Shard) == nil }) {
+		p.PeriodStart = previous.PeriodStart
+	}
 }
 
 // FormatSelector returns the value of --at that selects p.

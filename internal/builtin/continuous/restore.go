@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,11 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -23,6 +26,8 @@ const (
 	// A restore reads the first readAheadBytes of readAheadCount files at once, which hides the latency of small ones.
 	readAheadCount, readAheadBytes = 32, 256 << 10
 )
+
+var errNoCompletePoint = newArgumentError("the continuous backup has no complete point")
 
 // Plan has the files that restore one point.
 type Plan struct {
@@ -40,7 +45,7 @@ func (d *Destination) SelectLatest(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	point, err := c.findLastIntactPoint(ctx)
+	point, err := c.findLastIntactPoint(ctx, c.lastNumber)
 	if err == nil && point != nil && point.Number != c.lastNumber {
 		err = backup.NewDamaged("the last segment, %s, is damaged; the last intact one is selected by --at %s", getSegmentName(c.lastNumber), point.FormatSelector())
 	}
@@ -50,7 +55,7 @@ func (d *Destination) SelectLatest(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	} else if point == nil {
-		return nil, newArgumentError("the continuous backup has no complete point")
+		return nil, errNoCompletePoint
 	}
 	plan, err := c.planRestore(point)
 	plan.SkippedCount = c.lastNumber - point.Number
@@ -64,72 +69,102 @@ func (d *Destination) SelectTime(ctx context.Context, at time.Time) (*Plan, erro
 	if err != nil {
 		return nil, err
 	}
-	before, after, err := c.findNeighbours(ctx, at)
-	if err == nil {
-		err = checkNeighbours(at, before, after)
-	}
+	point, err := c.findPointAt(ctx, at)
 	if err != nil {
 		return nil, err
 	}
-	return c.planRestore(before)
+	return c.planRestore(point)
 }
 
-func checkNeighbours(at time.Time, before, after *Point) error {
-	var cause string
+// findPointAt searches each range of points within which cluster time ascends. There are several only after the clocks
+// of a majority have gone back, and it is then unknown which range has the true times.
+func (c *catalog) findPointAt(ctx context.Context, at time.Time) (*Point, error) {
+	// A point of gapMatches precedes a gap, as the last one before a step of the clocks does. Any other match is nearer.
+	var matches, gapMatches []*Point
+	var latest *Point
+	var refusal error
+	var precedesRange bool
+	for limit := c.lastNumber; limit > 0; {
+		last, err := c.findLastIntactPoint(ctx, limit)
+		if err != nil {
+			return nil, err
+		} else if last == nil {
+			break
+		}
+		before, after, err := c.findNeighbours(ctx, last.ClockStart, last.Number, func(p *Point) bool { return p.Header.CreatedAt.After(at) })
+		if err != nil {
+			return nil, err
+		} else if before == nil && after == nil {
+			break // Retention has removed the range meanwhile.
+		} else if before != nil && at.Equal(before.Header.CreatedAt) {
+			return before, nil
+		}
+		if err := checkNeighbours(at, before, after); err == nil && after.followsWithoutGap(before) {
+			matches = append(matches, before)
+		} else if err == nil {
+			gapMatches = append(gapMatches, before)
+		} else if refusal == nil || precedesRange {
+			// A time that precedes this range is explained by an earlier one, if that exists.
+			refusal, precedesRange = err, before == nil
+		}
+		latest, limit = cmp.Or(latest, last), min(max(last.ClockStart, 1), last.Number)-1
+	}
+	if len(matches) == 0 {
+		matches = gapMatches
+	}
 	switch {
-	case before == nil && after == nil:
-		return newArgumentError("the continuous backup has no intact point")
+	case len(matches) == 0:
+		return nil, cmp.Or(refusal, newArgumentError("the continuous backup has no intact point"))
+	case len(matches) > 1 || at.After(latest.Header.CreatedAt):
+		return nil, newArgumentError("time %s is ambiguous, because the clocks of most sites have gone back; the points that may be of that time, "+
+			"the last first, are selected by --at %s", at.Format(TimeFormat), strings.Join(container.ConvertSlice(matches, (*Point).FormatSelector), " and --at "))
+	}
+	return matches[0], nil
+}
+
+// checkNeighbours takes at least one point.
+func checkNeighbours(at time.Time, before, after *Point) error {
+	switch {
 	case before == nil:
 		return newArgumentError("time %s precedes the first intact point, which --at %s selects", at.Format(TimeFormat), after.FormatSelector())
-	case at.Equal(before.Header.CreatedAt):
-		return nil
 	case after == nil:
 		return newArgumentError("time %s follows the last intact point, which --at %s selects", at.Format(TimeFormat), before.FormatSelector())
-	case after.PreviousID != before.Header.ID:
-		cause = fmt.Sprintf("the segment that precedes %s is missing or damaged", getSegmentName(after.Number))
-	case after.Generation != before.Generation:
-		cause = "a forced recovery has interrupted the backup"
-	case after.JobID != before.JobID:
-		cause = "the backup was stopped"
-	case at.Sub(before.Time) > MaxPointAge:
-		cause = "the backup stored no point"
-	default:
-		return nil
 	}
-	return newArgumentError("time %s is in a gap, in which %s; the nearest points are selected by --at %s and --at %s",
-		at.Format(TimeFormat), cause, before.FormatSelector(), after.FormatSelector())
+	if cause := describeGap(at, before, after); cause != "" {
+		return newArgumentError("time %s is in a gap, in which %s; the nearest points are selected by --at %s and --at %s",
+			at.Format(TimeFormat), cause, before.FormatSelector(), after.FormatSelector())
+	}
+	return nil
+}
+
+// describeGap returns "" if before is the state of the time at, which lies between the two points.
+func describeGap(at time.Time, before, after *Point) string {
+	switch {
+	case after.PreviousID != before.Header.ID:
+		return fmt.Sprintf("the segment that precedes %s is missing or damaged", getSegmentName(after.Number))
+	case after.Generation != before.Generation:
+		return "a forced recovery has interrupted the backup"
+	case after.JobID != before.JobID:
+		return "the backup was stopped"
+	case at.Sub(before.Time) > MaxPointAge:
+		return "the backup stored no point"
+	}
+	return ""
 }
 
 func (c *catalog) planRestore(point *Point) (*Plan, error) {
 	plan := &Plan{Point: point, destination: c.Destination, bases: map[ident.GroupID]uint64{}}
 	for _, state := range point.Shards {
 		if plan.bases[state.Shard] = c.bases.findBase(point, state); plan.bases[state.Shard] == 0 {
-			return plan, backup.NewDamaged("the point of %s is incomplete: shard %d of site %s needs a base with a number from %d to %d, "+
+			newError := backup.NewDamaged
+			if state.Base.Number < state.Start {
+				newError = newArgumentError
+			}
+			return plan, newError("the point of %s is incomplete: shard %d of site %s needs a base with a number from %d to %d, "+
 				"which was not finished, has expired or is missing", point.FormatSelector(), state.Shard, state.Site, state.Start, point.Number)
 		}
 	}
 	return plan, nil
-}
-
-// SelectEarliest plans the restore of the first point for which every shard has a base.
-func (d *Destination) SelectEarliest(ctx context.Context) (*Plan, error) {
-	c, err := d.openCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// The first complete point is that of a base.
-	for _, number := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(c.bases))...)))) {
-		point, err := c.findIntactPoint(ctx, number)
-		if err != nil {
-			return nil, err
-		} else if point == nil {
-			break
-		}
-		if plan, err := c.planRestore(point); err == nil {
-			return plan, nil
-		}
-	}
-	return nil, newArgumentError("the continuous backup has no complete point")
 }
 
 // WriteBackup writes the state of the point as a full backup. After an error, output has no trailer.

@@ -56,7 +56,7 @@ func listExpectedRecords(number uint64) []protocol.Record {
 func (c *testChain) addPoint(modify func(*Point)) {
 	number := c.firstNumber + uint64(len(c.points))
 	point := &Point{Number: number, Time: getPointTime(number).Add(-100 * time.Millisecond), Header: backup.Header{ID: fmt.Sprint("point-", number), CreatedAt: getPointTime(number)},
-		Shards: []ShardState{{Shard: 1, Site: "a", Start: number}, {Shard: 2, Site: "b", Start: number}}}
+		Shards: []ShardState{{Shard: 1, Site: "a", Start: number}, {Shard: 2, Site: "b", Start: number}}, Elapsed: time.Duration(number) * time.Second}
 	if len(c.points) > 0 {
 		previous := c.points[len(c.points)-1]
 		point.PreviousID, point.Shards[0].Start, point.Shards[1].Start = previous.Header.ID, previous.Shards[0].Start, previous.Shards[1].Start
@@ -245,7 +245,7 @@ func TestRetentionRemovesOnlyUnneededFiles(t *testing.T) {
 	c.addBases(first+7, 1, 2)
 	catalog, err := c.openCatalog(t.Context())
 	storagetest.RequireNoError(t, err)
-	storagetest.RequireNoError(t, catalog.removeExpiredFiles(t.Context(), getPointTime(first+6)))
+	storagetest.RequireNoError(t, catalog.removeExpiredFiles(t.Context(), c.points[8], 1900*time.Millisecond))
 	for number := uint64(first + 4); number <= first+8; number++ {
 		c.requirePoint(getPointTime(number), number)
 	}
@@ -254,7 +254,7 @@ func TestRetentionRemovesOnlyUnneededFiles(t *testing.T) {
 			t.Errorf("%s exists, expected its removal", name)
 		}
 	}
-	if earliest, err := c.SelectEarliest(t.Context()); err != nil || earliest.Number != first+4 {
-		t.Errorf("the earliest point is %+v with error %v, expected number %d", earliest, err, first+4)
+	if periods, err := c.ListPeriods(t.Context()); err != nil || len(periods) != 1 || !periods[0].EarliestTime.Equal(getPointTime(first+4)) {
+		t.Errorf("the periods are %+v with error %v, expected one from point %d", periods, err, first+4)
 	}
 }

@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,26 +11,45 @@ import (
 const (
 	// maxRetentionInterval separates the passes over the destination, each of which may take retentionTimeout.
 	maxRetentionInterval, retentionTimeout = time.Minute, 10 * time.Minute
-	maxParallelRemovals                    = 16
+	maxParallelRequests                    = 16
 )
 
-func (s *session) enforceRetention(ctx context.Context) {
+// enforceRetention returns when ctx ends or the destination belongs to another cluster.
+func (s *session) enforceRetention(ctx context.Context) error {
 	for waitForDelay(ctx, min(max(s.job.Retention/4, time.Second), maxRetentionInterval)) {
-		s.reportResult(ctx, taskRetention, s.runRetentionPass(ctx))
+		err := s.runRetentionPass(ctx)
+		if isRefusal(err) {
+			return err
+		}
+		s.reportResult(ctx, taskRetention, err)
 	}
+	return nil
 }
 
 func (s *session) runRetentionPass(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
 	// The period ends at the last point that can be restored, so a backup that has stalled loses nothing.
-	restorableTime, expected, storedNumber := s.GetStatus().RestorableTime, s.bases.listBases(), s.storedNumber.Load()
-	if err := s.destination.checkOwner(ctx, s.job); err != nil {
+	restorable := s.restorable.Load()
+	c, err := s.verifyFiles(ctx)
+	if err != nil || restorable == nil || s.restorable.Load() == nil {
 		return err
+	}
+	return c.removeExpiredFiles(ctx, restorable, s.job.Retention)
+}
+
+// verifyFiles lists the destination, and forgets the bases and the restorable point whose files are missing.
+func (s *session) verifyFiles(ctx context.Context) (*catalog, error) {
+	expected, storedNumber := s.bases.listBases(), s.storedNumber.Load()
+	if err := s.destination.checkOwner(ctx, s.job); errors.Is(err, errNoOwner) || isRefusal(err) {
+		s.setRestorable(func(*Point) *Point { return nil })
+		return nil, err
+	} else if err != nil {
+		return nil, err
 	}
 	c, err := s.destination.openCatalog(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	firstNeeded := storedNumber + 1
 	for _, base := range expected {
@@ -39,20 +59,22 @@ func (s *session) runRetentionPass(ctx context.Context) error {
 	}
 	missingNumber, err := c.findLastMissingSegment(ctx, firstNeeded, storedNumber)
 	if err != nil {
-		return err
-	} else if missingNumber != 0 {
-		s.Logger.Warn("the continuous backup has lost a segment, so it stores new bases", "file", getSegmentName(missingNumber))
+		return nil, err
 	}
-	s.bases.forgetUnusableBases(expected, c.bases, missingNumber)
-	if restorableTime.IsZero() {
-		return nil
+	if s.bases.forgetUnusableBases(expected, c.bases, missingNumber) {
+		s.Logger.Warn("the continuous backup has lost a file, so it stores new bases", "destination", s.job.Destination)
+		s.setRestorable(func(*Point) *Point { return nil })
 	}
-	return c.removeExpiredFiles(ctx, restorableTime.Add(-s.job.Retention))
+	return c, nil
 }
 
-// removeExpiredFiles removes the files that no restore of a time from horizon on needs.
-func (c *catalog) removeExpiredFiles(ctx context.Context, horizon time.Time) error {
-	oldest, _, err := c.findNeighbours(ctx, horizon)
+// removeExpiredFiles removes the files that no restore of a time from retention before last on needs. Cluster time alone
+// would expire every point if most clocks jumped ahead, and none of those that are dated ahead.
+func (c *catalog) removeExpiredFiles(ctx context.Context, last *Point, retention time.Duration) error {
+	oldest, _, err := c.findNeighbours(ctx, 1, last.Number, func(p *Point) bool {
+		return p.Number > last.Number || last.Elapsed-p.Elapsed-last.Header.CreatedAt.Sub(last.Time) < retention ||
+			p.ClockStart == last.ClockStart && last.Time.Sub(p.Header.CreatedAt) < retention
+	})
 	if err != nil || oldest == nil {
 		return err
 	}
@@ -104,7 +126,7 @@ func (c *catalog) removeSegmentsBelow(ctx context.Context, firstNeeded uint64) e
 
 func (c *catalog) removeFiles(ctx context.Context, names []string) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelRemovals)
+	group.SetLimit(maxParallelRequests)
 	for _, name := range names {
 		group.Go(func() error { return c.Tree.RemoveFile(ctx, name) })
 	}

@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// maxQueuedSegments is an hour of points at the default interval.
-	maxQueuedSegments = 3600
+	// maxOutageDuration is how long points and the views of their bases wait for the destination.
+	maxOutageDuration = time.Hour
 	// shardStateBytes is the memory of a ShardState in a queued segment.
 	shardStateBytes = 64
 	// A request to the destination may take storeTimeout, and one more second for each minBytesPerSecond.
@@ -54,7 +55,8 @@ func (s *session) queueSegment(ctx context.Context, next *segment) {
 
 // storeSegments stores them in order. It returns when ctx ends or another collector has extended the chain.
 func (s *session) storeSegments(ctx context.Context) error {
-	for {
+	// A destination may return from an outage without its files.
+	for hasFailed := false; ; {
 		var next *segment
 		select {
 		case next = <-s.queue:
@@ -69,6 +71,7 @@ func (s *session) storeSegments(ctx context.Context) error {
 			}
 			if isCommitted {
 				err = s.storeSegment(ctx, next)
+				hasFailed = hasFailed || err != nil
 			}
 			if errors.Is(err, objectstore.ErrReplaced) {
 				return fmt.Errorf("another node has stored point %d: %w", next.point.Number, err)
@@ -83,10 +86,31 @@ func (s *session) storeSegments(ctx context.Context) error {
 		s.storedNumber.Store(next.point.Number)
 		close(next.stored)
 		s.queuedBytes.Release(s.getQueuedBytes(next))
-		if s.bases.hasBasesOf(next.point) {
-			s.updateStatus(func(status *Status) { status.RestorableTime = next.point.Time })
+		if hasFailed {
+			verifyContext, cancel := context.WithTimeout(ctx, storeTimeout)
+			_, err := s.verifyFiles(verifyContext)
+			if cancel(); isRefusal(err) {
+				return err
+			}
+			// After an error the next pass of the retention repeats it.
+			hasFailed = false
 		}
+		s.setRestorable(func(current *Point) *Point {
+			if s.bases.hasBasesOf(next.point) {
+				return next.point
+			}
+			return current
+		})
 	}
+}
+
+// setRestorable calls update while no other call can, with the last point that can be restored. That may be nil.
+func (s *session) setRestorable(update func(current *Point) *Point) {
+	s.updateStatus(func(status *Status) {
+		point := update(s.restorable.Load())
+		s.restorable.Store(point)
+		status.RestorableTime = cmp.Or(point, &Point{}).Time
+	})
 }
 
 func (s *session) storeSegment(ctx context.Context, next *segment) error {

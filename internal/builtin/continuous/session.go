@@ -41,8 +41,10 @@ type session struct {
 	// previous is the last point, or nil. It need not be stored yet.
 	previous   *Point
 	nextNumber uint64
-	// storedTime is that of the last point that could be restored when the session began, or zero.
-	storedTime time.Time
+	// previousAt is when previous was taken or the session began, on the monotonic clock.
+	previousAt time.Time
+	// restorable is the last point that can be restored, or nil. After loadChain, only setRestorable changes it.
+	restorable atomic.Pointer[Point]
 	// storedNumber is that of the last segment that the session has stored, or 0.
 	storedNumber atomic.Uint64
 	// changeToken names the views of the changes, each of which replaces the last. baseToken changes when a view is adopted.
@@ -54,10 +56,10 @@ type session struct {
 	tasks       sync.WaitGroup
 }
 
-// openSession fails unless job may extend the chain of its destination. It changes nothing.
+// openSession fails unless job may extend the chain of its destination. It stores no point.
 func (c *Collector) openSession(ctx context.Context, job *Job) (*session, error) {
 	s := &session{Collector: c, job: job, generation: c.Cluster.GetGeneration(), changeToken: mathrand.Uint64(), baseToken: mathrand.Uint64(),
-		queue: make(chan *segment, maxQueuedSegments), queuedBytes: semaphore.NewWeighted(c.MaxQueuedBytes)}
+		previousAt: time.Now(), queue: make(chan *segment, maxOutageDuration/job.Interval), queuedBytes: semaphore.NewWeighted(c.MaxQueuedBytes)}
 	err := s.loadChain(ctx)
 	if err == nil {
 		err = s.checkHistory(ctx)
@@ -78,15 +80,18 @@ func (c *Collector) runSession(ctx context.Context) error {
 		return nil
 	}
 	s, err := c.openSession(ctx, job)
+	if errors.Is(err, errNoOwner) || isRefusal(err) {
+		c.updateStatus(func(status *Status) { status.RestorableTime = time.Time{} })
+	}
 	if err != nil {
 		return err
 	}
-	s.updateStatus(func(status *Status) { status.RestorableTime = s.storedTime })
+	s.setRestorable(func(current *Point) *Point { return current })
 	defer s.tasks.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.tasks.Go(func() { cancel(s.storeSegments(ctx)) })
-	s.tasks.Go(func() { s.enforceRetention(ctx) })
+	s.tasks.Go(func() { cancel(s.enforceRetention(ctx)) })
 	s.tasks.Go(func() { cancel(s.takePoints(ctx)) })
 	s.tasks.Go(func() { cancel(s.waitForJobChange(ctx)) })
 	<-ctx.Done()
@@ -121,7 +126,7 @@ func (s *session) loadChain(ctx context.Context) (err error) {
 		// If the last segments were deleted, a point with the number of their base could not be restored.
 		s.nextNumber = max(s.nextNumber, slices.Max(numbers)+1)
 	}
-	if s.previous, err = c.findLastIntactPoint(ctx); err != nil {
+	if s.previous, err = c.findLastIntactPoint(ctx, c.lastNumber); err != nil {
 		return err
 	}
 	s.bases.loadBases(s.previous, c.bases)
@@ -134,7 +139,7 @@ func (s *session) loadChain(ctx context.Context) (err error) {
 	// After an error the next complete point sets the time.
 	if latest, _ := c.findLatestPoint(ctx, s.previous); latest != nil && latest.JobID == s.job.ID {
 		if _, err := c.planRestore(latest); err == nil {
-			s.storedTime = latest.Time
+			s.restorable.Store(latest)
 		}
 	}
 	return nil
@@ -172,6 +177,10 @@ func (s *session) takePoint(ctx context.Context, isRetry bool) error {
 	if err != nil {
 		return err
 	}
+	// If only a bare majority of the sites has answered, one wrong clock sets a bound.
+	if width := now.Latest - now.Earliest; width > MaxPointAge-s.job.Interval {
+		return fmt.Errorf("the clocks of the sites that answer differ by %s, and no majority agrees; correct them", width.Round(time.Millisecond))
+	}
 	s.mutex.Lock()
 	s.clockOffset = time.Unix(0, int64(now.Latest)).Sub(startedAt)
 	s.mutex.Unlock()
@@ -180,11 +189,10 @@ func (s *session) takePoint(ctx context.Context, isRetry bool) error {
 	if err != nil {
 		return err
 	}
-	endedAt := time.Unix(0, int64(now.Latest)).Add(time.Since(startedAt)).UTC().Truncate(time.Millisecond).Add(time.Millisecond)
-	if s.previous != nil && !endedAt.After(s.previous.Header.CreatedAt) {
-		endedAt = s.previous.Header.CreatedAt.Add(time.Millisecond)
-	}
-	point.Header.ID, point.Header.Timestamp, point.Header.CreatedAt = rand.Text(), int64(timestamp), endedAt
+	pinnedAt := time.Now()
+	endedAt := time.Unix(0, int64(now.Latest)).Add(pinnedAt.Sub(startedAt)).UTC().Truncate(time.Millisecond).Add(time.Millisecond)
+	point.Header.ID, point.Header.Timestamp = rand.Text(), int64(timestamp)
+	point.setTimes(s.previous, endedAt, pinnedAt.Sub(s.previousAt))
 	if s.Cluster.GetGeneration() != s.generation {
 		return errGenerationChanged
 	}
@@ -196,7 +204,7 @@ func (s *session) takePoint(ctx context.Context, isRetry bool) error {
 	if err != nil {
 		return err
 	}
-	s.previous, s.nextNumber = point, point.Number+1
+	s.previous, s.previousAt, s.nextNumber = point, pinnedAt, point.Number+1
 	for index, pin := range pins {
 		if pin.HasBase {
 			s.startBase(ctx, next, protocol.ViewID{Token: q.BaseToken, Timestamp: timestamp}, q.Shards[index].Owner)
@@ -224,18 +232,18 @@ func (s *session) planPoint(now time.Time, isRetry bool) (*Point, request) {
 	q := request{Action: actionPinPoint, Job: s.job.encodeRecord(), Changes: protocol.ViewID{Token: s.changeToken}, BaseToken: s.baseToken}
 	layout := s.Cluster.GetLayout()
 	for _, owner := range keyspace.GetOwners(layout, layout.ListServingShards()...) {
-		base, mayStartBase := s.bases.getBase(owner.Shard)
-		state := ShardState{Shard: owner.Shard, Site: layout.Sites[layout.GetGroup(owner.Shard).Site].Name, Epoch: owner.Epoch, Start: point.Number, Base: base}
-		shard := shardRequest{Owner: owner, Base: baseIfChangesLost}
+		state := ShardState{Shard: owner.Shard, Site: layout.Sites[layout.GetGroup(owner.Shard).Site].Name, Epoch: owner.Epoch, Start: point.Number, Base: s.bases.getBase(owner.Shard)}
+		shard := shardRequest{Owner: owner}
 		if earlier := previous.findShard(owner.Shard); earlier != nil && earlier.Epoch == owner.Epoch {
 			state.Start, shard.Since = earlier.Start, clock.Timestamp(previous.Header.Timestamp)
+			// A restore must not take a lost base for an unfinished one, and select an earlier point.
+			if earlier.Base.Number > state.Base.Number {
+				state.Base = earlier.Base
+			}
 		}
-		switch {
-		case !mayStartBase:
-			shard.Base = baseNever
-		// While points fail, each attempt would pin such a base in vain.
-		case base.Number < max(state.Start, point.Round.Number) && !isRetry:
-			shard.Base = baseAlways
+		// While points fail, each attempt would pin a base in vain.
+		if shard.Base = s.bases.selectPolicy(state, point.Round); shard.Base == baseAlways && isRetry {
+			shard.Base = baseIfChangesLost
 		}
 		point.Shards, q.Shards = append(point.Shards, state), append(q.Shards, shard)
 	}
@@ -250,7 +258,7 @@ func (s *session) isRoundFinished(previous *Point, now time.Time) bool {
 		}
 		baseBytes += state.Base.ByteCount
 	}
-	return previous.Round.ChangeBytes > max(baseBytes, minRoundBytes) || now.Sub(previous.Round.Time) > min(maxRoundDuration, s.job.Retention)
+	return previous.Round.ChangeBytes > max(baseBytes, minRoundBytes) || now.Sub(previous.Round.Time).Abs() > min(maxRoundDuration, s.job.Retention)
 }
 
 // readSegment fetches the changes, and restarts the chain of each shard that has lost some or whose changes exceed the memory limit.

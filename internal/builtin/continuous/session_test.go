@@ -63,6 +63,16 @@ func TestShardContinuesOnlyWithinOneHistory(t *testing.T) {
 	}
 }
 
+func TestPointNamesLostBase(t *testing.T) {
+	layout := environmenttest.NewNode(t, 1, 1).Topology
+	s := &session{Collector: &Collector{Cluster: Cluster{GetLayout: func() *topology.Topology { return layout }}}, job: &Job{Retention: time.Hour}, nextNumber: 1}
+	s.previous, _ = s.planPoint(testStart, false)
+	s.previous.Shards[0].Base.Number, s.nextNumber = 1, 2
+	if point, q := s.planPoint(testStart, false); point.Shards[0].Base.Number != 1 || q.Shards[0].Base != baseAlways {
+		t.Errorf("the state is %+v and the request %+v, expected base 1 and a request for another", point.Shards[0], q.Shards[0])
+	}
+}
+
 func TestChainContinuesOnlyFromCommittedPoint(t *testing.T) {
 	for name, test := range map[string]struct {
 		history history
@@ -95,7 +105,7 @@ func TestChangesAboveMemoryLimitRestartTheirShard(t *testing.T) {
 
 func TestFullQueueDelaysNextPoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &session{Collector: &Collector{MaxQueuedBytes: 5}, queue: make(chan *segment, maxQueuedSegments), queuedBytes: semaphore.NewWeighted(5)}
+		s := &session{Collector: &Collector{MaxQueuedBytes: 5}, queue: make(chan *segment, 3), queuedBytes: semaphore.NewWeighted(5)}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		for range 3 {
