@@ -266,6 +266,8 @@ func (g *group) salvageCheckpoint() {
 	m, err := g.readManifest()
 	if err == nil && m.last.Index == 0 {
 		m, err = g.rebuildManifest()
+	} else if err == nil {
+		m, err = g.skipEntriesWithoutState(m)
 	}
 	if err != nil {
 		g.markCheckpointDamaged(fmt.Errorf("salvage: %w", err))
@@ -282,6 +284,20 @@ func (g *group) salvageCheckpoint() {
 		g.log.DropFirst()
 	}
 	g.scannedIndex, g.recovery = min(g.scannedIndex, g.commitIndex), recovery.Progress{}
+}
+
+// skipEntriesWithoutState returns m, unless the machine's state is lost. The entries after m then refer to that state and
+// cannot be applied, as after the loss of m itself.
+func (g *group) skipEntriesWithoutState(m manifest) (manifest, error) {
+	key, err := g.host.readFirstKey(getSectionRange(g.id, m.generation, sectionState))
+	if key != nil || err != nil {
+		return m, err
+	}
+	rebuilt, err := g.rebuildManifest()
+	if !g.hasWholeLog() {
+		rebuilt.generation = m.generation
+	}
+	return rebuilt, err
 }
 
 // rebuildManifest describes the first generation that has a key, as of the last entry of the log.

@@ -27,6 +27,7 @@ type atomicWrite struct {
 	layout *topology.Topology
 	// installedCount is the number of shards that have the counter after the recovery.
 	installedCount int
+	isAcknowledged bool
 }
 
 func (a *atomicWrite) getName(shard ident.GroupID) string {
@@ -47,21 +48,27 @@ func (s *simulation) startAtomicWriters() {
 			for !w.atomicWriters.isStopped {
 				shards := w.disasterLayout.GetShards("")
 				w.Shuffle(len(shards), func(left, right int) { shards[left], shards[right] = shards[right], shards[left] })
-				w.tryRequest(w.newAtomicWrite(shards[:min(len(shards), w.drawInt(2, 3))]))
+				w.runAtomicWrite(shards[:min(len(shards), w.drawInt(2, 3))])
 			}
 		}))
 	}
 }
 
-func (w *workload) newAtomicWrite(shards []ident.GroupID) protocol.Request {
-	return w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
+func (w *workload) runAtomicWrite(shards []ident.GroupID) {
+	// Only the last run of the request can have committed.
+	var last *atomicWrite
+	isAcknowledged := w.tryRequest(w.newScriptRequest(protocol.RequestRun, func(a *activity.Activity) error {
 		write := &atomicWrite{id: a.GetTransactionID(), shards: shards, layout: w.disasterLayout}
-		w.atomicWriters.writes = append(w.atomicWriters.writes, write)
+		w.atomicWriters.writes, last = append(w.atomicWriters.writes, write), write
 		return writeCounters(a, shards, write.getName, 1)
-	})
+	}))
+	if isAcknowledged {
+		last.isAcknowledged = true
+	}
 }
 
-// checkPartialWrites fails unless each partly installed transaction lies in a gap that one of its shards reports.
+// checkPartialWrites fails unless each transaction that is partly installed, or acknowledged and absent, lies in a gap
+// that one of its shards reports.
 func (s *simulation) checkPartialWrites() {
 	writers := &s.workload.atomicWriters
 	for _, task := range writers.tasks {
@@ -74,10 +81,10 @@ func (s *simulation) checkPartialWrites() {
 		return len(reports) == len(s.faults.topology.GetShards(""))
 	})
 	for _, write := range writers.writes {
-		if write.installedCount == 0 || write.installedCount == len(write.shards) {
+		if write.installedCount == 0 && !write.isAcknowledged || write.installedCount == len(write.shards) {
 			continue
 		}
-		s.faults.counts["partial_transaction"]++
+		s.faults.counts[map[bool]string{true: "lost_transaction", false: "partial_transaction"}[write.installedCount == 0]]++
 		timestamp := clock.Timestamp(s.workload.transactionByID[write.id].LoggedTimestamp)
 		containsWrite := func(g gap.Gap) bool { return g.Contains(write.id.Coordinator, timestamp) }
 		isReportedAt := func(shard ident.GroupID) bool {

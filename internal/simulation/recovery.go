@@ -97,19 +97,17 @@ func (s *simulation) hasMissedGroup() bool {
 func (s *simulation) runRecoverCommand(gateway *harness.Node, request recovery.Request) *recovery.Plan {
 	previous := gateway.GetDisk().GetState().Generation
 	if s.workload.drawBool(0.5) {
-		s.runEvent(func() { s.runInterruptedRecovery(gateway, request) })
+		s.runInterruptedRecovery(gateway, request)
 		s.cluster.RunFor(s.cluster.DrawDuration(time.Second))
 	}
-	s.runEvent(func() {
-		if request.AcceptsLoss {
-			request = gateway.NewAcceptingRequest(request.Lost)
-		}
-		result, err := gateway.Recover(request)
-		s.cluster.Tracef("the recovery without the nodes %v has the plan %+v", request.Lost, result.Plan)
-		if err != nil {
-			s.cluster.Failf("the recovery at node %d failed: %v", gateway.GetID(), err)
-		}
-	})
+	if request.AcceptsLoss {
+		s.runEvent(func() { request = gateway.NewAcceptingRequest(request.Lost) })
+	}
+	result, err := recovery.Run(gateway.GetEngine().GetTopology(), request, gateway.BroadcastWithFaults)
+	s.cluster.Tracef("the recovery without the nodes %v has the plan %+v", request.Lost, result.Plan)
+	if err != nil {
+		s.cluster.Failf("the recovery at node %d failed: %v", gateway.GetID(), err)
+	}
 	state := gateway.GetDisk().GetState()
 	if state.Generation == previous {
 		return nil
@@ -153,7 +151,7 @@ func (s *simulation) runInterruptedRecovery(gateway *harness.Node, request recov
 		count := min(len(nodes), remainingCount)
 		remainingCount -= count
 		failures := slices.Repeat([]recovery.Answer{{Err: context.Canceled}}, len(nodes)-count)
-		return append(gateway.BroadcastRecoveryStep(nodes[:count], step), failures...)
+		return append(gateway.BroadcastWithFaults(nodes[:count], step), failures...)
 	})
 	s.cluster.Tracef("the interrupted recovery has the error %v", err)
 }

@@ -35,6 +35,7 @@ type sweepWrite struct {
 	id    ident.TransactionID
 	name  string
 	sites []int
+	call  *harness.Call
 }
 
 // rollbackSweep rolls back the disks of nodes that have reached few others during their last commits.
@@ -158,8 +159,9 @@ func (s *rollbackSweep) submitWrite(node *harness.Node) {
 		return runSweepCalls(a, calls...)
 	}
 	isNested := s.random.IntN(3) == 0
-	s.submitTransaction(node.GetID(), func(root *activity.Activity) error {
-		s.writes = append(s.writes, sweepWrite{id: root.GetTransactionID(), name: name, sites: sites})
+	var call *harness.Call
+	call = s.submitTransaction(node.GetID(), func(root *activity.Activity) error {
+		s.writes = append(s.writes, sweepWrite{id: root.GetTransactionID(), name: name, sites: sites, call: call})
 		if isNested {
 			return runSweepCalls(root, activity.Call{Shard: s.getShard(sites[0]), Procedure: procedureName, Arguments: s.registerBody(writeAll)})
 		}
@@ -386,23 +388,31 @@ func (s *rollbackSweep) countInstalledWrites() map[string]int {
 	return counts
 }
 
-func (s *rollbackSweep) checkPartialWrites() (partialCount int) {
-	counts := s.countInstalledWrites()
-	var reports map[ident.GroupID]gap.Report
+func (s *rollbackSweep) waitForGapReports() (reports map[ident.GroupID]gap.Report) {
 	s.pollUntil("the gap reports", func() bool {
 		reports = s.GetGapReports()
 		return len(reports) == len(s.GetNode(1).GetEngine().GetTopology().GetShards(""))
 	})
+	return reports
+}
+
+func (s *rollbackSweep) isInGap(write sweepWrite, reports map[ident.GroupID]gap.Report) bool {
 	layout := s.GetNode(1).GetEngine().GetTopology()
+	containsWrite := func(g gap.Gap) bool { return g.Contains(write.id.Coordinator, s.timestamps[write.id]) }
+	return slices.ContainsFunc(write.sites, func(site int) bool {
+		return slices.ContainsFunc(layout.GetShards(layout.Sites[site-1].Name), func(shard ident.GroupID) bool { return slices.ContainsFunc(reports[shard].Gaps, containsWrite) })
+	})
+}
+
+func (s *rollbackSweep) checkPartialWrites() (partialCount int) {
+	counts := s.countInstalledWrites()
+	reports := s.waitForGapReports()
 	for _, write := range s.writes {
 		if count := counts[write.name]; count == 0 || count == len(write.sites) {
 			continue
 		}
 		partialCount++
-		containsWrite := func(g gap.Gap) bool { return g.Contains(write.id.Coordinator, s.timestamps[write.id]) }
-		if !slices.ContainsFunc(write.sites, func(site int) bool {
-			return slices.ContainsFunc(layout.GetShards(layout.Sites[site-1].Name), func(shard ident.GroupID) bool { return slices.ContainsFunc(reports[shard].Gaps, containsWrite) })
-		}) {
+		if !s.isInGap(write, reports) {
 			s.t.Errorf("unreported: transaction %s at %d is installed at %d of the sites %v after a rollback of the nodes %v; the gaps are %+v",
 				write.id, s.timestamps[write.id], counts[write.name], write.sites, s.victims, reports)
 		}

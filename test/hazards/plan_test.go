@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -237,4 +238,29 @@ func TestSecondPlanDropsGap(t *testing.T) {
 	if gaps := s.getGapReport(shardX).Gaps; !slices.ContainsFunc(gaps, isExpected) {
 		t.Fatalf("the gaps are %+v, expected lost records at %d", gaps, timestamp)
 	}
+}
+
+// The source has its manifest and not its machine's state. A later entry installs a write that only that state has.
+func TestSalvagedShardStopsNode(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withReplicas(shardX, lossMembers...), func(config *harness.Config) {
+		config.Settings.CheckpointInterval, config.Settings.CheckpointBytes = time.Second, 4096
+	})
+	for range 100 {
+		s.commitWriter(x2)
+	}
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, x, y)
+	voteIndex := s.getReplica(nodeX).CommitIndex
+	s.requireSetup(s.runUntil(stepTimeout, func() bool { return s.getReplica(nodeZ).CheckpointIndex >= voteIndex }), "Z writes no checkpoint")
+	timestamp := writer.commitTransaction().Timestamp
+	s.runFor(deliveryDelay)
+	crashNodes(lossMembers...)(s)
+	keys := consensus.GetKeyRange(shardX)
+	s.cluster.GetNode(nodeZ).GetDisk().DamageRange(storage.KeyRange{Lower: append(keys.Lower, 0), Upper: keys.Upper})
+	s.restartNode(nodeZ)
+	s.recoverAt(nodeP)
+	if s.cluster.RunFor(stepTimeout); s.cluster.GetFailure() != nil {
+		t.Fatalf("the recovery stops a node: %v", s.cluster.GetFailure())
+	}
+	s.requireCoveredCommit(timestamp, shardX)
 }

@@ -2,12 +2,16 @@ package harness
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
+
+const maxRecoveryStepDelay = 20 * time.Millisecond
 
 // Recover runs the recover command with this running node at --url. No simulated time passes.
 func (n *Node) Recover(request recovery.Request) (recovery.Result, error) {
@@ -47,6 +51,25 @@ func (n *Node) BroadcastRecoveryStep(nodes []ident.NodeID, step recovery.Step) [
 		}
 		return n.cluster.GetNode(id).runRecoveryStep(step)
 	})
+}
+
+// BroadcastWithFaults is BroadcastRecoveryStep with simulated time before each step, so the caller must be outside the
+// event loop. Some nodes lose their power once they are frozen, before their engines have flushed the disks.
+func (n *Node) BroadcastWithFaults(nodes []ident.NodeID, step recovery.Step) (answers []recovery.Answer) {
+	c := n.cluster
+	for _, id := range nodes {
+		c.RunFor(c.DrawDuration(maxRecoveryStepDelay))
+		c.Schedule(0, func() {
+			if node := c.GetNode(id); step.Freezes && n.reachesNode(id) && c.random.IntN(8) == 0 && node.GetLifecycle().Freeze() == nil {
+				node.Crash(true)
+				node.Start()
+			}
+			answers = append(answers, n.BroadcastRecoveryStep([]ident.NodeID{id}, step)...)
+		})
+		c.RunFor(0)
+	}
+	// No event runs after a failure.
+	return append(answers, slices.Repeat([]recovery.Answer{{Err: c.GetFailure()}}, len(nodes)-len(answers))...)
 }
 
 func (n *Node) runRecoveryStep(step recovery.Step) recovery.Answer {
