@@ -115,6 +115,7 @@ the choice.
 - [Where the implementation restates the starting rules](protocol-restatements.md)
 - [The latency of a hot quote](quote-latency.md)
 - [Random nested programs](random-programs.md)
+- [A model and a sweep for the plans of a recovery](recovery-model-and-sweep.md)
 - [Relays that change at run time](relay-planning.md)
 - [Relays against direct connections](relaying.md)
 - [The cost of the fixes since 4d098ff](release-comparison.md)
@@ -215,6 +216,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
+- [A node that failed during `recover` stopped the whole cluster when it returned](bug-142-returning-node-stops-cluster.md)
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
 - [`archive`, `list-bookings` and `free-windows` never finished over long round trips](bug-147-pages-exceed-deadline.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
@@ -439,6 +441,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
+- [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)
 - [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)

@@ -25,6 +25,8 @@ type Request struct {
 	AcceptsLoss, AllowsApply bool
 	// EmptyGroups has the groups that a plan may start again without data.
 	EmptyGroups []ident.GroupID
+	// skippedCounterCount raises the plan's generation above those that lost nodes may have started.
+	skippedCounterCount uint64
 }
 
 func (r Request) allowsPlan(plan *Plan) bool {
@@ -57,6 +59,8 @@ type Result struct {
 	// Plan is nil if the cluster needs no recovery.
 	Plan      *Plan
 	IsApplied bool
+	// HasCompletedLoss reports that the command has first completed an earlier plan that may lose commits.
+	HasCompletedLoss bool
 }
 
 // Run carries out request. It changes nothing unless request allows the plan.
@@ -88,6 +92,7 @@ func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Resul
 	if err == nil && result.Plan == nil {
 		result = Result{Plan: applied, IsApplied: true}
 	}
+	result.HasCompletedLoss = applied.MayLoseCommits()
 	return result, err
 }
 
@@ -151,6 +156,10 @@ func (c *command) formatNodes(nodes ...ident.NodeID) string {
 
 // startGeneration takes the reports of nodes that may be running. The plan that it applies comes from frozen ones.
 func (c *command) startGeneration(reports []Report) (Result, error) {
+	// An interrupted command may have applied its plan only at nodes that are lost since, so this one names more than it did.
+	if slices.ContainsFunc(reports, func(report Report) bool { return report.State.Phase == generation.PhaseFrozen }) {
+		c.request.skippedCounterCount = uint64(len(c.request.Lost))
+	}
 	preview, err := c.computePreview(reports)
 	needsRecovery := func(group GroupPlan) bool { return !group.IsOnlyUnverified }
 	if err != nil || !slices.ContainsFunc(preview.Groups, needsRecovery) && !slices.ContainsFunc(reports, c.isWaiting) {

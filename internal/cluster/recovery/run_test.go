@@ -134,7 +134,7 @@ func TestRunStartsGenerationOnlyIfNodesWait(t *testing.T) {
 		expectedCounter uint64
 	}{
 		"no node waits": {func(*testCluster) error { return nil }, 0},
-		"frozen node":   {func(c *testCluster) error { return c.lifecycles[2].Freeze() }, 1},
+		"frozen node":   {func(c *testCluster) error { return c.lifecycles[2].Freeze() }, 2},
 		"awaited evidence": {func(c *testCluster) error {
 			c.reports[1].AwaitedNodes = nodeList{4}
 			return nil
@@ -169,7 +169,7 @@ func TestRunPlansFromFrozenNodes(t *testing.T) {
 	if err != nil || result.Plan.Groups[0].Kept[0] != 3 {
 		t.Fatalf("the plan is %+v with the error %v, expected the source 3", result.Plan, err)
 	}
-	c.requireActive(1)
+	c.requireActive(2)
 }
 
 // The group commits an entry before each report, so the evidence of e is always ahead of the replicas' reports.
@@ -213,10 +213,15 @@ func TestRunCompletesInterruptedCommand(t *testing.T) {
 			t.Fatal("the interrupted command has no error")
 		}
 		c.beforeStep = nil
+		expectedCounter := uint64(1)
+		if c.lifecycles[2].GetState().Phase == generation.PhaseFrozen {
+			// No node has the plan, and the lost node might.
+			expectedCounter++
+		}
 		if result, err := c.runCommand(request); !result.IsApplied {
 			t.Fatalf("the repeated command has applied no plan: %v", err)
 		}
-		c.requireActive(1)
+		c.requireActive(expectedCounter)
 	}
 }
 
@@ -265,7 +270,7 @@ func TestLateFreezeLeavesNodeFrozen(t *testing.T) {
 	if result, err := c.runCommand(request); err != nil || !result.IsApplied {
 		t.Fatalf("the result is %+v with the error %v, expected an applied plan", result, err)
 	}
-	c.requireActive(2)
+	c.requireActive(3)
 }
 
 func TestRunRefusesReplacedDirectory(t *testing.T) {
@@ -317,5 +322,61 @@ func TestApplyCompletesLossyPlan(t *testing.T) {
 	result, err := c.runCommand(Request{Lost: state.lost, AllowsApply: true})
 	if phase := c.lifecycles[5].GetState().Phase; err != nil || result.IsApplied || phase != generation.PhaseFrozen {
 		t.Fatalf("the result is %+v with the error %v, and node e has phase %q; expected a refusal", result, err, phase)
+	}
+}
+
+// Each interrupted command reaches only its first node, which is then lost.
+func TestRepeatReusesCounter(t *testing.T) {
+	c, request := newLostVoterCluster(t), Request{Lost: nodeList{1}, AcceptsLoss: true, EmptyGroups: []ident.GroupID{1}}
+	var interrupted []generation.ID
+	for _, first := range (nodeList{2, 3}) {
+		c.beforeStep = func(node ident.NodeID, step Step) error {
+			if step.Plan != nil && node != first {
+				return errNoAnswer
+			}
+			return nil
+		}
+		if _, err := c.runCommand(request); !errors.Is(err, ErrInterrupted) {
+			t.Fatalf("setup: the error is %v, expected an interruption", err)
+		}
+		interrupted, request.Lost = append(interrupted, c.lifecycles[first].GetState().Generation), append(request.Lost, first)
+		delete(c.lifecycles, first)
+	}
+	c.beforeStep = nil
+	result, err := c.runCommand(request)
+	if !result.IsApplied {
+		t.Fatalf("setup: the last command has applied no plan: %v", err)
+	}
+	for _, earlier := range interrupted {
+		if earlier.Supersedes(result.Plan.Generation) {
+			t.Errorf("generation %s of a lost node would stop generation %s", earlier, result.Plan.Generation)
+		}
+	}
+}
+
+// The command completes a plan that may lose commits, and then needs one that loses no further commit.
+func TestLaterPlanHidesCompletedLoss(t *testing.T) {
+	state := newHealthyState()
+	state.lost = nodeList{1, 2}
+	c := newTestCluster(t, state)
+	c.beforeStep = func(node ident.NodeID, step Step) error {
+		if step.Plan != nil && node != 3 {
+			return errNoAnswer
+		}
+		return nil
+	}
+	if _, err := c.runCommand(Request{Lost: state.lost, AcceptsLoss: true}); !errors.Is(err, ErrInterrupted) {
+		t.Fatalf("setup: the error is %v, expected an interruption", err)
+	}
+	c.beforeStep = nil
+	applied, _ := ReadPlan(c.lifecycles[3].GetState())
+	c.reports[3].Groups[0].Replica = newReplica(2, 5, withGeneration(applied.Groups[0].Descriptor.Generation))
+	delete(c.lifecycles, 5)
+	result, err := c.runCommand(Request{Lost: nodeList{1, 2, 5}, AcceptsLoss: true})
+	if err != nil || result.Plan.MayLoseCommits() {
+		t.Fatalf("setup: the second plan is %+v with the error %v, expected no further loss", result.Plan, err)
+	}
+	if !result.HasCompletedLoss {
+		t.Fatal("the result reports no loss")
 	}
 }

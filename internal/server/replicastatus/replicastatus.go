@@ -77,7 +77,7 @@ func ConvertRecovery(layout *topology.Topology, result recovery.Result) *adminv1
 		return &adminv1.RecoverResponse{}
 	}
 	response := &adminv1.RecoverResponse{
-		Generation: plan.Generation.String(), IsApplied: result.IsApplied, MayLoseCommits: plan.MayLoseCommits(),
+		Generation: plan.Generation.String(), IsApplied: result.IsApplied, MayLoseCommits: plan.MayLoseCommits() || result.HasCompletedLoss,
 		AbandonedGeneration: plan.Abandoned.String(), AssumedNodes: layout.GetNodeNames(plan.ListAssumedNodes()),
 	}
 	for _, group := range plan.Groups {
