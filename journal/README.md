@@ -216,7 +216,10 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
+- [A vanished table, or a discard with the log on another volume, stopped a node](bug-141-vanished-table-and-log-volume.md)
 - [A node that failed during `recover` stopped the whole cluster when it returned](bug-142-returning-node-stops-cluster.md)
+- [A stalled disk or a slow export kept the cluster frozen](bug-143-recovery-waits-for-one-node.md)
+- [An empty node that a recovery had frozen could not rejoin](bug-144-frozen-empty-node.md)
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
 - [`archive`, `list-bookings` and `free-windows` never finished over long round trips](bug-147-pages-exceed-deadline.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)

@@ -87,7 +87,7 @@ func (s *Server) discardData(ctx context.Context, request *adminv1.DiscardReques
 	if response.EmptiesDirectory {
 		err = errors.Join(err, recovery.CheckDiscard(s.GetTopology(), s.config.ID, state,
 			func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
-				return s.broadcastRecoveryStep(ctx, nodes, step)
+				return s.broadcastRecoveryStep(ctx, nodes, nil, step)
 			}))
 	}
 	if err == nil && request.AcceptLoss && !request.WithoutExport {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -93,13 +95,41 @@ func (d *directoryService) ExportReplicas(ctx context.Context, _ *connect.Reques
 		return errDirectoryBusy
 	}
 	defer d.mutex.Unlock()
-	if err := d.server.exportReplicas(ctx, stream.Send); err != nil {
+	// A Send may wait for the client without a limit, so the goroutine that holds the storage makes none.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	messages := make(chan *adminv1.ExportReplicasResponse)
+	var exportErr error
+	go func() {
+		defer close(messages)
+		exportErr = d.server.exportReplicas(ctx, cancel, func(message *adminv1.ExportReplicasResponse) error {
+			select {
+			case messages <- message:
+				return context.Cause(ctx)
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		})
+	}()
+	for message := range messages {
+		if err := stream.Send(message); err != nil {
+			cancel(err)
+		}
+	}
+	if err := cmp.Or(context.Cause(ctx), exportErr); err != nil {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return nil
 }
 
-func (s *Server) exportReplicas(ctx context.Context, send func(*adminv1.ExportReplicasResponse) error) error {
+// interruptExport ends an export of the directory, which would keep the whole cluster frozen.
+func (s *Server) interruptExport() {
+	if cancel := s.cancelExport.Load(); cancel != nil {
+		(*cancel)(errors.New("a forced recovery has interrupted the export"))
+	}
+}
+
+func (s *Server) exportReplicas(ctx context.Context, cancel context.CancelCauseFunc, send func(*adminv1.ExportReplicasResponse) error) error {
 	if err := s.waitForSetAside(ctx); err != nil {
 		return err
 	}
@@ -108,11 +138,15 @@ func (s *Server) exportReplicas(ctx context.Context, send func(*adminv1.ExportRe
 	config.Topology = s.GetTopology()
 	replicas, err := s.directory.ListSetAside()
 	if s.lifecycle.GetState().Phase != generation.PhaseActive {
+		// With a cached report, status and recover need no storage to inspect the node.
+		_, _ = s.runRecoveryStep(ctx, recovery.Step{})
+		s.cancelExport.Store(&cancel)
 		err = errors.Join(err, s.WithStorage(ctx, func(log storage.Log, store storage.Store) error {
 			config.Log, config.Store = log, store
 			receipts = append(receipts, getDirectoryReceipt(s.lifecycle.GetState()))
 			return s.sendItems(0, send, func(visit engine.ExportVisitor) error { return engine.ExportReplicas(config, visit) })
 		}))
+		s.cancelExport.Store(nil)
 	} else if err == nil && len(replicas) == 0 {
 		err = fmt.Errorf("node %s serves and has no set-aside replica; use the backup command", s.config.Name)
 	}

@@ -61,10 +61,15 @@ func (s *Server) stopEngine() {
 	run.executors.Close()
 }
 
+// lockStorage takes storageMutex. Its holder may be waiting for a stalled disk.
+func (s *Server) lockStorage(ctx context.Context) error { return s.storageMutex.Acquire(ctx, 1) }
+
+func (s *Server) unlockStorage() { s.storageMutex.Release(1) }
+
 // restartEngine handles engine.ErrRestartRequired. Only the loop may call it.
 func (s *Server) restartEngine() error {
-	s.storageMutex.Lock()
-	defer s.storageMutex.Unlock()
+	_ = s.lockStorage(context.Background()) // That context never ends.
+	defer s.unlockStorage()
 	s.stopEngine()
 	s.hasBeenReady.Store(false)
 	s.transport.ResetConnections()
@@ -97,24 +102,33 @@ func (s *Server) WithStorage(ctx context.Context, use func(storage.Log, storage.
 
 // runInStandby waits until the engine of a frozen or stopped node has released the directory, and runs action.
 func (s *Server) runInStandby(ctx context.Context, action func() error) error {
-	s.storageMutex.Lock()
-	defer s.storageMutex.Unlock()
-	for ctx.Err() == nil {
-		run := s.run.Load()
-		switch {
-		case run.ctx.Err() != nil:
-			return fmt.Errorf("node %s is shutting down", s.config.Name)
-		case s.lifecycle.GetState().Phase == generation.PhaseActive:
-			return fmt.Errorf("node %s is neither frozen nor stopped", s.config.Name)
-		case run.engine.IsStandby():
-			return action()
+	for {
+		active, err := s.tryInStandby(ctx, action)
+		if active == nil {
+			return err
 		}
-		s.storageMutex.Unlock()
 		select {
-		case <-run.ctx.Done():
+		case <-active.ctx.Done():
 		case <-ctx.Done():
+			return ctx.Err()
 		}
-		s.storageMutex.Lock()
 	}
-	return ctx.Err()
+}
+
+// tryInStandby returns the run whose engine has yet to release the directory, or else nil and the result.
+func (s *Server) tryInStandby(ctx context.Context, action func() error) (active *engineRun, _ error) {
+	if err := s.lockStorage(ctx); err != nil {
+		return nil, err
+	}
+	defer s.unlockStorage()
+	switch run := s.run.Load(); {
+	case run.ctx.Err() != nil:
+		return nil, fmt.Errorf("node %s is shutting down", s.config.Name)
+	case s.lifecycle.GetState().Phase == generation.PhaseActive:
+		return nil, fmt.Errorf("node %s is neither frozen nor stopped", s.config.Name)
+	case run.engine.IsStandby():
+		return nil, action()
+	default:
+		return run, nil
+	}
 }

@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -20,7 +23,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-const maxConcurrentRecoverySteps = 512
+const (
+	maxConcurrentRecoverySteps = 512
+	// lostNodeTimeout bounds the wait for a node in --lost, which only a prompt answer shows to be usable.
+	lostNodeTimeout = 5 * time.Second
+)
 
 func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1.RecoverRequest],
 ) (*connect.Response[adminv1.RecoverResponse], error) {
@@ -31,7 +38,7 @@ func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1
 	}
 	previous := a.server.lifecycle.GetState().Generation.Counter
 	result, err := recovery.Run(layout, request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
-		return a.server.broadcastRecoveryStep(ctx, nodes, step)
+		return a.server.broadcastRecoveryStep(ctx, nodes, request.Lost, step)
 	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
@@ -69,14 +76,30 @@ func findMemberIDs(layout *topology.Topology, names []string) (ids []ident.NodeI
 	return ids, nil
 }
 
-// broadcastRecoveryStep is a recovery.Broadcast.
-func (s *Server) broadcastRecoveryStep(ctx context.Context, nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+// broadcastRecoveryStep is a recovery.Broadcast. The step gets half of the time that remains of ctx, so that the caller
+// can still learn which node has not finished it.
+func (s *Server) broadcastRecoveryStep(ctx context.Context, nodes, lost []ident.NodeID, step recovery.Step) []recovery.Answer {
+	timeout := time.Duration(math.MaxInt64)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline) / 2
+	}
 	answers := make([]recovery.Answer, len(nodes))
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRecoverySteps)
 	for index, node := range nodes {
 		requests.Go(func() error {
-			answers[index].Report, answers[index].Err = s.sendRecoveryStep(ctx, node, step)
+			answer, timeout := &answers[index], timeout
+			if slices.Contains(lost, node) {
+				timeout = min(timeout, lostNodeTimeout)
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			startedAt := time.Now()
+			answer.Report, answer.Err = s.sendRecoveryStep(ctx, node, step)
+			// The node's own copy of the deadline is rounded down, and so may end first.
+			if answer.Err != nil && time.Since(startedAt) >= timeout-timeout/10 {
+				answer.Err = fmt.Errorf("it has not finished the step in %s; check its disk, and stop it or raise --timeout", timeout.Round(time.Second))
+			}
 			return nil
 		})
 	}
@@ -109,6 +132,9 @@ func (a adminService) RunRecoveryStep(ctx context.Context, request *connect.Requ
 	var step recovery.Step
 	if err := json.Unmarshal(request.Msg.Step, &step); err != nil {
 		return nil, newArgumentError("decode step: %w", err)
+	}
+	if step.Freezes || step.Plan != nil {
+		a.server.interruptExport()
 	}
 	report, err := a.server.runRecoveryStep(ctx, step)
 	if err != nil {
@@ -144,7 +170,9 @@ func (s *Server) waitForRestart(ctx context.Context, run *engineRun) error {
 	case <-ctx.Done():
 	}
 	// restartEngine holds the mutex until the next engine runs.
-	s.storageMutex.Lock()
-	defer s.storageMutex.Unlock()
-	return ctx.Err()
+	if err := s.lockStorage(ctx); err != nil {
+		return err
+	}
+	s.unlockStorage()
+	return nil
 }

@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/rpc"
@@ -80,9 +82,11 @@ type Server struct {
 	// engineConfig has the fields that all runs share.
 	engineConfig engine.Config
 	// storageMutex orders the restarts of the engine with other uses of the directory's log and store.
-	storageMutex   sync.Mutex
+	storageMutex   *semaphore.Weighted
 	reportCache    recovery.ReportCache
 	exportReceipts receiptSet
+	// cancelExport is nil unless an export needs the log and the store.
+	cancelExport atomic.Pointer[context.CancelCauseFunc]
 
 	timerService *timerservice.Service
 	balancing    balancingState
@@ -144,12 +148,13 @@ func Start(cfg *config.Node, procedures map[string]activity.Procedure, policy no
 		return nil, fmt.Errorf("start node %s: %w", cfg.Name, err)
 	}
 	s := &Server{
-		logWriter: logWriter,
-		config:    cfg,
-		logger:    telemetry.NewLogger(logWriter, cfg.LogLevel, cfg.LogFormat == config.LogFormatJSON).With("node", cfg.Name),
-		clock:     newFaultClock(),
-		budget:    limit.NewBudget(cfg.Tuning.MaxPendingBytes),
-		stopped:   make(chan struct{}),
+		storageMutex: semaphore.NewWeighted(1),
+		logWriter:    logWriter,
+		config:       cfg,
+		logger:       telemetry.NewLogger(logWriter, cfg.LogLevel, cfg.LogFormat == config.LogFormatJSON).With("node", cfg.Name),
+		clock:        newFaultClock(),
+		budget:       limit.NewBudget(cfg.Tuning.MaxPendingBytes),
+		stopped:      make(chan struct{}),
 	}
 	if err := s.openResources(procedures, &policy); err != nil {
 		defer logWriter.Close()
@@ -195,8 +200,8 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 		return err
 	}
 	s.closers = append(s.closers, func() error {
-		s.storageMutex.Lock()
-		defer s.storageMutex.Unlock()
+		_ = s.lockStorage(context.Background()) // That context never ends.
+		defer s.unlockStorage()
 		return s.directory.Close()
 	})
 	if err := version.StoreCurrent(s.config.DataDirectory); err != nil {

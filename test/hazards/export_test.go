@@ -160,3 +160,27 @@ func TestExportOmitsDamagedSetAsideReplica(t *testing.T) {
 		})
 	}
 }
+
+// A recovery freezes the empty directory of Y, and the next one leaves Y out.
+func TestFrozenEmptyNodeRefusesDiscard(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	node := s.cluster.GetNode(nodeY)
+	s.crashNode(nodeY)
+	node.ReplaceDisk(memdisk.New())
+	node.Start()
+	for _, frozen := range s.cluster.GetNodes() {
+		s.requireSetup(frozen.Freeze() == nil, "node %d does not freeze", frozen.GetID())
+	}
+	s.requireSetup(node.GetDisk().GetState().IsEmpty(), "Y has joined the cluster")
+	if node.Discard() == nil {
+		t.Fatal("Y leaves a recovery that is unfinished")
+	}
+	s.recoverWithout(nodeY)
+	node.Start()
+	s.runFor(stepTimeout)
+	s.discardData(nodeY)
+	expected := s.cluster.GetNode(nodeP).GetDisk().GetState().Generation
+	if !s.runUntil(progressTimeout, func() bool { return node.GetDisk().GetState().Generation == expected }) {
+		t.Fatalf("Y has the state %+v, expected generation %s", node.GetDisk().GetState(), expected)
+	}
+}

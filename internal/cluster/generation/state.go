@@ -42,8 +42,9 @@ func (s State) IsEmpty() bool { return !s.Instance.IsValid() }
 func (s State) GetNextCounter() uint64 { return max(s.Generation.Counter, s.Highest.Counter) + 1 }
 
 // CheckDiscard fails unless the node has heard of a higher counter. Until then no other side is known to continue.
+// An empty directory hears of none, and has nothing to lose.
 func (s State) CheckDiscard() error {
-	if s.Highest.Counter <= s.Generation.Counter {
+	if s.Highest.Counter <= s.Generation.Counter && (!s.IsEmpty() || s.Phase != PhaseFrozen) {
 		return errors.New("the node has heard of no later generation, so the cluster may still need its data; " +
 			"finish `fencetx recover` on the side to keep, and let that side reach this node")
 	}
@@ -53,6 +54,9 @@ func (s State) CheckDiscard() error {
 // DescribePhase says why the node does not serve, and what continues it. It returns "" in PhaseActive.
 func (s State) DescribePhase() string {
 	switch {
+	case s.Phase == PhaseFrozen && s.IsEmpty():
+		return "it is empty and frozen for a forced recovery; repeat `fencetx recover` if that was interrupted, " +
+			"and otherwise run `fencetx discard`"
 	case s.Phase == PhaseFrozen && s.CheckDiscard() == nil:
 		return "it is frozen, and other nodes have started a later generation; repeat `fencetx recover` if that was " +
 			"interrupted, and otherwise run `fencetx export-replicas` and `fencetx discard`"

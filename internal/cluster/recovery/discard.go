@@ -23,11 +23,15 @@ func CheckDiscard(layout *topology.Topology, self ident.NodeID, state generation
 	}
 	var reports []Report
 	for _, answer := range broadcast(peers, Step{}) {
-		if answer.Err == nil && answer.Report.State.Instance == state.Instance {
+		if answer.Err == nil && (state.IsEmpty() || answer.Report.State.Instance == state.Instance) {
 			reports = append(reports, answer.Report)
 		}
 	}
 	hasLaterPlan := func(report Report) bool {
+		if state.IsEmpty() {
+			// The recovery that froze the node has ended.
+			return !report.State.IsEmpty() && report.State.Phase == generation.PhaseActive
+		}
 		return len(report.State.Plan) > 0 && report.State.Generation.Counter >= state.Highest.Counter
 	}
 	plan, err := readAppliedPlan(reports)

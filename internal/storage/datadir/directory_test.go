@@ -270,3 +270,22 @@ func TestWriteDelayPostponesWrites(t *testing.T) {
 		t.Errorf("the writes took %s, expected at least %s", elapsed, delay)
 	}
 }
+
+func TestEraseKeepsLinkToLogVolume(t *testing.T) {
+	path, volume := t.TempDir(), filepath.Join(t.TempDir(), "volume")
+	options, logPath := Options{ClusterID: "cluster", NodeName: "node"}, filepath.Join(path, logName)
+	directory := openDirectory(t, path, options)
+	startWrites(directory)
+	waitForWrites(t, directory)
+	storagetest.RequireNoError(t, errors.Join(directory.Close(), os.Rename(logPath, volume), os.Symlink(volume, logPath)))
+	directory = openDirectory(t, path, options)
+	storagetest.RequireNoError(t, directory.Erase())
+	if target, err := os.Readlink(logPath); err != nil || target != volume {
+		t.Errorf("the log is a link to %q with the error %v, expected %q", target, err, volume)
+	}
+	storagetest.RequireNoError(t, directory.Log.Replay(func(_ storage.Position, record []byte) error {
+		t.Errorf("the erased log has the record %q", record)
+		return nil
+	}))
+	storagetest.RequireNoError(t, directory.Close())
+}

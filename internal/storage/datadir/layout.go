@@ -183,10 +183,21 @@ func (l *layout) createParts(storeOptions pebblestore.Options) error {
 }
 
 func (l *layout) removeParts() error {
-	if err := errors.Join(l.fs.RemoveAll(l.getPath(logName)), l.fs.RemoveAll(l.getPath(storeName))); err != nil {
-		return err
+	return errors.Join(l.removeContents(l.getPath(logName)), l.removeContents(l.getPath(storeName)))
+}
+
+// removeContents durably empties the directory at path, if it exists. That stays, because it may be a mount point or a link.
+func (l *layout) removeContents(path string) error {
+	names, err := l.fs.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return fsutil.SyncDirectory(l.fs, l.path)
+	for _, name := range names {
+		if name != "lost+found" {
+			err = errors.Join(err, l.fs.RemoveAll(l.fs.PathJoin(path, name)))
+		}
+	}
+	return errors.Join(err, fsutil.SyncDirectory(l.fs, path))
 }
 
 func (l *layout) createEmptyParts(storeOptions pebblestore.Options) error {

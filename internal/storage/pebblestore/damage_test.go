@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -303,4 +304,45 @@ func TestFatalErrorOfPebbleFailsOnlyTheStore(t *testing.T) {
 	}()
 	storagetest.RequireErrorContains(t, storagetest.WaitForDurable(t, store.GetDurable, 1), "broken invariant 7")
 	storagetest.RequireErrorContains(t, store.Close(), "broken invariant 7")
+}
+
+// vanishingFS removes the table at path before the call of Stat or Open of a table with the number remainingCount.
+type vanishingFS struct {
+	vfs.FS
+	path           string
+	remainingCount *atomic.Int64
+}
+
+func (f vanishingFS) countAccess(path string) {
+	if strings.HasSuffix(path, tableSuffix) && f.remainingCount.Add(-1) == 0 {
+		_ = f.Remove(f.path)
+	}
+}
+
+func (f vanishingFS) Stat(path string) (vfs.FileInfo, error) {
+	f.countAccess(path)
+	return f.FS.Stat(path)
+}
+
+func (f vanishingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	f.countAccess(path)
+	return f.FS.Open(path, options...)
+}
+
+func TestTableVanishesDuringOpen(t *testing.T) {
+	original := createReplicas(t)
+	path := listPaths(t, original, tableSuffix)[0]
+	for accessCount := int64(1); ; accessCount++ {
+		fs := vanishingFS{FS: original.CrashClone(vfs.CrashCloneCfg{}), path: path, remainingCount: &atomic.Int64{}}
+		fs.remainingCount.Store(accessCount)
+		store, err := Open(testDirectory, Options{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatalf("the table vanishes at access %d: %v", accessCount, err)
+		}
+		isRemoved := fs.remainingCount.Swap(0) <= 0
+		storagetest.RequireNoError(t, store.Close())
+		if !isRemoved {
+			return
+		}
+	}
 }

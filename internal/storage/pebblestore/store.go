@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -149,6 +150,22 @@ func (s *Store) replaceLostStore() error {
 
 // openDatabase quarantines the tables whose names are in reasons.
 func (s *Store) openDatabase(reasons map[string]string) error {
+	for {
+		names, _ := s.options.FS.List(s.directory) // The attempt reports such an error.
+		err := s.tryOpenDatabase(reasons)
+		// The next attempt confines a table that has vanished after the search for missing ones.
+		if err == nil || s.getFailure() != nil || !slices.ContainsFunc(names, s.isMissingTable) {
+			return err
+		}
+	}
+}
+
+func (s *Store) isMissingTable(name string) bool {
+	_, err := s.options.FS.Stat(s.getPath(name))
+	return strings.HasSuffix(name, tableSuffix) && errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *Store) tryOpenDatabase(reasons map[string]string) error {
 	// pebble.Open may wait for a compaction.
 	s.compactionRate.Store(maxCompactionRate)
 	if err := s.inspectFiles(reasons); err != nil {
