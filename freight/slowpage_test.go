@@ -15,7 +15,12 @@ import (
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
-func TestPagesEndOverLongRoundTrips(t *testing.T) { virtualtest.Run(t, testPagesEndOverLongRoundTrips) }
+func TestPagesEndOverLongRoundTrips(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its 19,200 berth requests take a minute under the race detector")
+	}
+	virtualtest.Run(t, testPagesEndOverLongRoundTrips)
+}
 
 func testPagesEndOverLongRoundTrips(t *testing.T) {
 	const bookingCount, takenCount = 600, 600 * freight.MaxBerthRequests
