@@ -2,6 +2,7 @@ package shardmap
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -42,6 +43,15 @@ func (o *Ownership) Contains(isGlobal bool, name string) bool {
 
 // IsEmpty reports whether o has no record.
 func (o *Ownership) IsEmpty() bool { return o.Range.IsEmpty() && len(o.Partitions) == 0 }
+
+// IsDivisible reports whether o has two hashes or two partitions, of which a split moves one.
+func (o *Ownership) IsDivisible() bool {
+	partitionCount := 0
+	for _, mask := range o.Partitions {
+		partitionCount += bits.OnesCount8(mask)
+	}
+	return o.Range.Upper > o.Range.Lower+1 || partitionCount > 1
+}
 
 // Move passes records from one shard to another of its site, which owns nothing.
 type Move struct {

@@ -86,6 +86,9 @@ func (t *Topology) addGroup(change Change) error {
 		if t.FindUnfinishedSplit(template.ID) != 0 || t.IsSplitUnfinished(template.ID) {
 			return fmt.Errorf("shard %s is part of an unfinished split", template.Name)
 		}
+		if ownership := t.shardMap.GetOwnership(template.ID); !ownership.IsDivisible() {
+			return fmt.Errorf("shard %s cannot be split again, because it has at most one hash value and one global partition", template.Name)
+		}
 	}
 	if len(*siblings) >= MaxGroupsPerSite || len(t.Groups) >= MaxGroupCount {
 		return fmt.Errorf("site %s has %d groups of role %s and the cluster has %d groups; the limits are %d and %d",

@@ -64,3 +64,27 @@ func TestAddedCoordinatorSurvivesTheEncoding(t *testing.T) {
 		t.Errorf("changes = %+v, added coordinator = %+v", next.Changes, group)
 	}
 }
+
+func TestShardWithNothingToDivideIsNotSplit(t *testing.T) {
+	initial, _ := buildVersions(t)
+	source, goal := initial.FindGroup("b/shard-1").ID, NewSplitGoal(nil, "b/shard-1")
+	owned := initial.shardMap.GetOwnership(source)
+	var partitions []uint64
+	for partition := range shardmap.PartitionCount {
+		if owned.Partitions.Contains(partition) {
+			partitions = append(partitions, uint64(partition))
+		}
+	}
+	for _, test := range []struct {
+		hashCount, partitionCount uint64
+		isAccepted                bool
+	}{{1, 0, false}, {1, 1, false}, {2, 0, true}, {1, 2, true}} {
+		added := applyChanges(t, initial, goal)
+		finished := applyChanges(t, added, added.NewMoveChange(shardmap.Move{Source: source, Target: added.FindUnfinishedSplit(source),
+			Range:      shardmap.HashRange{Lower: test.hashCount, Upper: owned.Range.Upper},
+			Partitions: shardmap.HashRange{Lower: partitions[test.partitionCount], Upper: shardmap.PartitionCount}}))
+		if _, err := finished.ApplyChanges(NewSplitGoal(finished.Changes, "b/shard-1")); (err == nil) != test.isAccepted {
+			t.Errorf("the split gives the error %v, expected %+v", err, test)
+		}
+	}
+}

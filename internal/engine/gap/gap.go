@@ -6,6 +6,7 @@
 package gap
 
 import (
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -102,4 +103,6 @@ type Report struct {
 	Intents []Intent
 	// OwnershipEpoch is that of the shard's applied ownership, or 0 if it cannot be read.
 	OwnershipEpoch uint64
+	// ReceivedMove is zero unless a split has given the shard its records.
+	ReceivedMove shardmap.Move
 }

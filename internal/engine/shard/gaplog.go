@@ -60,7 +60,7 @@ func (s *Replica) GetGapReport() (report gap.Report, isLeader bool) {
 	isChecking := slices.ContainsFunc(l.originList, func(o *coordinatorState) bool { return o.check != nil })
 	ownership, _ := s.GetOwnership() // The first call reports the error.
 	return gap.Report{Shard: s.group, IsComplete: !isChecking && l.batcher.IsApplied(l.gapBatch),
-		Gaps: s.gaps.ListGaps(), Intents: s.gaps.ListIntents(), OwnershipEpoch: ownership.Epoch}, true
+		Gaps: s.gaps.ListGaps(), Intents: s.gaps.ListIntents(), OwnershipEpoch: ownership.Epoch, ReceivedMove: s.splitLog.received}, true
 }
 
 // DiscardGaps proposes the removal of the gaps. It has no effect unless the replica has a complete report, so that it

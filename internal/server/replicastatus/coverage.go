@@ -21,4 +21,10 @@ func addCoverage(status *adminv1.DirectoryStatus, layout *topology.Topology, rep
 		status.Problems = append(status.Problems, fmt.Sprintf("%s has given up records in a split that the topology lacks (ownership epoch %d, "+
 			"expected %d), so no shard serves them; start the nodes that have the newer topology, or restore a backup", name, report.OwnershipEpoch, expected))
 	}
+	if move := report.ReceivedMove; layout.HasGroup(move.Source) && layout.IsSplitUnfinished(report.Shard) {
+		if _, err := layout.ApplyChanges(layout.NewMoveChange(move)); err != nil {
+			status.Problems = append(status.Problems, fmt.Sprintf("the split to %s cannot finish, so scans and backups fail; "+
+				"restore a backup. Its move does not fit the topology: %v", name, err))
+		}
+	}
 }
