@@ -12,6 +12,6 @@ so each such repeat names more nodes than the command before it.
 **Options.** A counter that each freeze reserves is exact, but changes the identity file's format. The chosen rule misses one case: a command that was itself a repeat is interrupted,
 and the next one has as few lost nodes because another has returned. Both sides then stop as before, and keep their data.
 
-**Cost.** Generation counters may skip values.
+**Cost.** Generation counters may skip values. If both sides of a partition are recovered, and one command is repeated, only the other side stops when they meet.
 
 **Test.** `TestRepeatReusesCounter` in internal/cluster/recovery.

@@ -378,7 +378,8 @@ func TestRecoveriesOnBothSides(t *testing.T) {
 	for name, minorityRecoveryCount := range map[string]int{"equal counters": 1, "repeated recovery": 3} {
 		t.Run(name, func(t *testing.T) {
 			s := newMeetingScenario(t)
-			for range minorityRecoveryCount {
+			s.recoverMinority()
+			for range minorityRecoveryCount - 1 {
 				s.requireSetup(s.cluster.GetNode(nodeZ).Freeze() == nil, "Z is not frozen")
 				s.recoverMinority()
 			}
