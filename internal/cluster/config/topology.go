@@ -114,7 +114,7 @@ func (t *Topology) expandHosts() error {
 	return nil
 }
 
-// setCoordinatorCounts gives each site without a count that of stored, on which data depends, or else the default.
+// setCoordinatorCounts gives each site without a count the initial one of stored, on which data depends, or else the default.
 func (t *Topology) setCoordinatorCounts(stored *Cluster) {
 	for index := range t.Sites {
 		site, machines := &t.Sites[index], map[string]bool{}
@@ -123,7 +123,7 @@ func (t *Topology) setCoordinatorCounts(stored *Cluster) {
 		}
 		count := topology.GetDefaultCoordinatorCount(len(machines))
 		if stored != nil && index < len(stored.Sites) {
-			count = len(stored.topology.Sites[index].Coordinators)
+			count = len(stored.topology.GetInitial().Sites[index].Coordinators)
 		}
 		site.CoordinatorCount = cmp.Or(site.CoordinatorCount, count)
 	}

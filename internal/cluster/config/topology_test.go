@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 )
 
 func TestTopologyAssignsGRPCPorts(t *testing.T) {
@@ -80,5 +82,34 @@ sites = [{name = "a", hosts = ["p", "p"]}, {name = "b", hosts = ["q", "q", "r"]}
 	}
 	if actual := len(stored.GetTopology().Sites[2].Coordinators); actual != 4 {
 		t.Errorf("a cluster file without the key gives 4 nodes %d coordinators, expected 4", actual)
+	}
+}
+
+func TestAddedCoordinatorKeepsStorageIdentity(t *testing.T) {
+	const text = `cluster-id = "test"
+sites = [{name = "a", hosts = ["p"]}, {name = "b", hosts = ["q"]}, {name = "c", hosts = ["r"]}]
+`
+	path := filepath.Join(t.TempDir(), "topology.toml")
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	first, err := LoadTopology(path, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored, addition := first.Cluster, topology.Change{Kind: topology.ChangeAddGroup, Site: "a", CoordinatorCount: 2}
+	for index, node := range stored.GetTopology().Nodes {
+		addition.Creators[index] = topology.Creator{Node: node.Name, Token: 1, Incarnation: 1}
+	}
+	stored.Changes = []topology.Change{addition}
+	if err := stored.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	second, err := LoadTopology(path, &stored)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := second.GetStorageIdentity(), stored.GetStorageIdentity(); actual != expected {
+		t.Errorf("the unchanged topology file has the identity %q, expected %q", actual, expected)
 	}
 }
