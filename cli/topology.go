@@ -261,12 +261,9 @@ func (t *topologyCommands) addNode(command *cobra.Command, change topology.Chang
 	if err := provision.CheckDeployment(directory, file, response.Identity); err != nil {
 		return err
 	}
-	result := &topologyResult{Changes: []topology.Change{}}
-	// A repeat must need no transaction, because the groups may be waiting for the node whose files it writes.
-	if !isAdded(change, response.Changes) {
-		if result, err = t.reachGoal(ctx, command, change); err != nil {
-			return err
-		}
+	result, err := t.reachGoal(ctx, command, change)
+	if err != nil {
+		return err
 	}
 	if _, file.Changes, err = t.remote.fetchChanges(ctx); err == nil {
 		result.Directory, err = provision.AddNode(ctx, directory, file, change.Node)
@@ -276,15 +273,4 @@ func (t *topologyCommands) addNode(command *cobra.Command, change topology.Chang
 	}
 	return PrintResult(command, result, fmt.Sprintf("Copy %s to its host, and run there: %s node --config %s",
 		result.Directory, command.Root().Name(), filepath.Join("DIRECTORY", "node.toml")))
-}
-
-// isAdded reports whether committed has addition, and no later removal of its node.
-func isAdded(addition topology.Change, committed []*adminv1.TopologyChange) (isMember bool) {
-	for _, message := range committed {
-		change, err := admin.DecodeChange(message)
-		isRemoval := change.Kind == topology.ChangeRemoveNode && change.Node == addition.Node ||
-			change.Kind == topology.ChangeRemoveSite && change.Site == addition.Site
-		isMember = err == nil && !isRemoval && (isMember || change.GetGoal() == addition)
-	}
-	return isMember
 }

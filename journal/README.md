@@ -206,6 +206,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A forced recovery left the shards with different states of a restore](bug-119-restore-across-recovery.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
+- [Old disks kept serving beside the added node that had the evidence](bug-122-unknown-node-gives-no-evidence.md)
 - [`check-archive` passed although a file was missing](bug-123-missing-archive-file.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
 - [A late node drew a connection from every other](bug-125-late-node-draws-connections.md)
@@ -221,6 +222,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A stalled disk or a slow export kept the cluster frozen](bug-143-recovery-waits-for-one-node.md)
 - [An empty node that a recovery had frozen could not rejoin](bug-144-frozen-empty-node.md)
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
+- [`add-node` and the cluster waited for each other](bug-146-add-node-waits-for-its-node.md)
 - [`archive`, `list-bookings` and `free-windows` never finished over long round trips](bug-147-pages-exceed-deadline.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [A run under wrong clocks refused every new UUIDv7](bug-150-wrong-clocks-raise-floor.md)
@@ -312,6 +314,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A change of all peer addresses could not roll](bug-97-address-change.md)
 - [An index build has an unstated byte limit](bug-98-index-build-byte-limit.md)
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
+- [After `add-coordinator`, `add-node` and `init` refused the unchanged topology file](bug-added-coordinator-blocks-add-node.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)

@@ -78,6 +78,7 @@ func DescribeLoss(logTime *timestamppb.Timestamp, evidence *adminv1.LossEvidence
 
 // listDataProblems describes each reason for which nodes refuse service although they work.
 func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
+	const foreignNodeSubject = " "
 	bySubject, nodesByInstance := map[string]string{}, map[string][]string{}
 	var emptyNodes []*adminv1.NodeStatus
 	for _, node := range nodes {
@@ -86,7 +87,11 @@ func listDataProblems(nodes []*adminv1.NodeStatus) (problems []string) {
 		} else {
 			emptyNodes = append(emptyNodes, node)
 		}
-		if node.UnknownPeerId != 0 {
+		if node.ForeignNodeId != 0 {
+			bySubject[foreignNodeSubject] = fmt.Sprintf("no group serves, because the running node with ID %d has data of another instance, and "+
+				"this cluster was bootstrapped from a cluster.toml that lacks it; to give up that data, stop that node; to keep it, stop all "+
+				"other nodes, and give them the deployment's current cluster.toml and their earlier directories or empty ones", node.ForeignNodeId)
+		} else if node.UnknownPeerId != 0 {
 			problems = append(problems, fmt.Sprintf("node %s does not know the running node with ID %d, which may have data; "+
 				"restart %[1]s with the deployment's current cluster.toml", node.Name, node.UnknownPeerId))
 		}

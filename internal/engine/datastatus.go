@@ -15,7 +15,9 @@ type DataStatus struct {
 	Instance instance.ID
 	// AwaitedPeers has the nodes that a node without a valid Instance has not heard.
 	AwaitedPeers []ident.NodeID
-	Integrity    storage.Integrity
+	// ForeignNode is the result of lossdetection.Tracker.GetForeignNode.
+	ForeignNode ident.NodeID
+	Integrity   storage.Integrity
 	// DivergedGroups is the result of consensus.Host.ListDivergedGroups.
 	DivergedGroups []ident.GroupID
 	// Creator identifies the node's data directory and process.
@@ -33,7 +35,8 @@ type DataStatus struct {
 func (e *Engine) addDataStatus(status *Status) {
 	status.Integrity, status.DivergedGroups = e.store.GetIntegrity(), e.host.ListDivergedGroups()
 	status.Instance, status.Progress = e.instance.Own, make(map[ident.GroupID]lossdetection.Status, len(e.machines))
-	status.Creator = e.describeCreator()
+	status.Creator, status.ForeignNode = e.describeCreator(), e.progress.GetForeignNode()
+	status.IsReady = status.IsReady && status.ForeignNode == 0
 	if !status.Instance.IsValid() {
 		status.IsReady, status.AwaitedPeers = false, e.instance.ListSilent(e.peers.ListInstancePeers())
 	}

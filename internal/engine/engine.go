@@ -52,9 +52,9 @@ type Config struct {
 	Lifecycle *generation.Lifecycle
 	// PrecedesGroup, unless nil, is bootstrap.Process.PrecedesGroup.
 	PrecedesGroup func(group ident.GroupID) bool
-	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks. That node may have
-	// evidence of a loss.
-	KnowsAllPeers func() bool
+	// HasAllIntroductions, unless nil, is false while a node may run that Topology lacks and that has not introduced
+	// itself. That node may have evidence of a loss.
+	HasAllIntroductions func() bool
 	// IsPortClosed, unless nil, reports that the peer's machine has refused the last connection attempt.
 	IsPortClosed func(peer ident.NodeID) bool
 	// Send transmits a frame, which it copies. It is called only from Flush.
@@ -89,7 +89,7 @@ type Config struct {
 	// OnCommit, if not nil, observes the decisions that the node's coordinator replicas apply, with repeats.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 	// OnTopology, if not nil, receives each later version or directory that the node adopts, before a frame goes to a
-	// node that it adds. It is called under the mutex, from New, HandleFrame and Distribute.
+	// node that it adds. It is called under the mutex, from New, HandleFrame, HandleIntroduction and Distribute.
 	OnTopology func(*topology.Topology)
 	// OnRelayPlan is relay.Config.OnPlan. It is called under the mutex.
 	OnRelayPlan func(*topology.Topology, siteplan.Plan)

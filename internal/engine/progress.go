@@ -11,17 +11,17 @@ import (
 
 func (e *Engine) initProgress(config *Config, state generation.State, plan *recovery.Plan) {
 	e.progress = lossdetection.NewTracker(lossdetection.Config{
-		Self:             config.Self,
-		Incarnation:      e.incarnation,
-		Topology:         config.Topology,
-		MaxWitnessCount:  peers.MaxFullMeshNodes,
-		ReplacementDelay: e.settings.ReplacementDelay,
-		Clock:            e.clock,
-		Random:           rand.New(e.random),
-		Logger:           e.logger,
-		KnowsAllPeers:    config.KnowsAllPeers,
-		PrecedesGroup:    config.PrecedesGroup,
-		GenerationNonce:  state.Generation.Nonce,
-		LostNodes:        plan.Lost,
+		Self:                config.Self,
+		Incarnation:         e.incarnation,
+		Topology:            config.Topology,
+		MaxWitnessCount:     peers.MaxFullMeshNodes,
+		ReplacementDelay:    e.settings.ReplacementDelay,
+		Clock:               e.clock,
+		Random:              rand.New(e.random),
+		Logger:              e.logger,
+		HasAllIntroductions: config.HasAllIntroductions,
+		PrecedesGroup:       config.PrecedesGroup,
+		GenerationNonce:     state.Generation.Nonce,
+		LostNodes:           plan.Lost,
 	})
 }

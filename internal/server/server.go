@@ -228,7 +228,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle, PrecedesGroup: s.bootstrapProcess.PrecedesGroup,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
 		Procedures: allProcedures, Indexes: policy.Indexes, ReplicatedPrefixes: policy.ReplicatedPrefixes,
-		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, KnowsAllPeers: s.transport.KnowsAllPeers,
+		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, HasAllIntroductions: s.transport.HasAllIntroductions,
 		IsPortClosed: s.transport.IsPortClosed, Disconnect: s.transport.Disconnect,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
@@ -269,7 +269,7 @@ func (s *Server) openTransport() (err error) {
 	}
 	s.transport, err = transport.New(transport.Config{
 		ClusterID: cluster.ID, Fingerprint: cluster.GetPeerIdentity(), Self: s.config.ID, Timers: s.getRaftTimers(),
-		ListenAddress: s.config.PeerListenAddress, Peers: peers, Credentials: s.certificates, Logger: s.logger,
+		ListenAddress: s.config.PeerListenAddress, Peers: peers, Credentials: s.certificates, Logger: s.logger, Introducer: introducer{s},
 	})
 	return err
 }

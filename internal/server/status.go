@@ -70,7 +70,7 @@ func (s *Server) readNodeStatus() *adminv1.NodeStatus {
 	result.Directory = s.getDirectoryStatus()
 	replicastatus.AddReplicas(result, &status)
 	result.InjectedFaults = s.listInjectedFaults()
-	result.UnknownPeerId = uint32(s.transport.GetUnknownPeer())
+	result.UnknownPeerId, result.ForeignNodeId = uint32(s.transport.GetUnknownPeer()), uint32(status.ForeignNode)
 	result.ApplicationVersion = s.application.Version
 	result.Release, result.ClusterVersion = version.GetRelease(), uint32(version.Current)
 	result.Backup = s.getBackupStatus()

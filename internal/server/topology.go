@@ -42,6 +42,20 @@ func (s *Server) handleTopology(next *topology.Topology) {
 	}
 }
 
+// introducer implements transport.Introducer with the current engine. The transport listens before the first one exists.
+type introducer struct{ server *Server }
+
+func (i introducer) EncodeIntroduction() []byte {
+	if run := i.server.run.Load(); run != nil {
+		return run.engine.EncodeIntroduction()
+	}
+	return nil
+}
+
+func (i introducer) HandleIntroduction(from ident.NodeID, introduction []byte) {
+	i.server.getEngine().HandleIntroduction(from, introduction)
+}
+
 // confirmSites fails unless layout has every site of the cluster.
 func (s *Server) confirmSites(ctx context.Context, layout *topology.Topology) error {
 	if err := topologyrecord.ConfirmSitesBySnapshot(ctx, dispatch.Local[engine.Ticket]{Submitter: s}, layout); err != nil {

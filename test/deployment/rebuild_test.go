@@ -41,6 +41,11 @@ func TestInstanceCreatedBesideAddedNode(t *testing.T) {
 	d.crashNode(added)
 	processtest.CheckContains(t, d.runAsOperator(0, "bootstrap"), "Created the cluster")
 	d.waitUntilHealthy(0, 3)
+
+	d.startNode(added, "1")
+	d.waitForStatusText("no group serves, because the running node with ID 4 has data of another instance")
+	d.crashNode(added)
+	d.waitUntilHealthy(0, 3)
 }
 
 func TestInstanceCreatedFromOutdatedFile(t *testing.T) {
@@ -80,8 +85,9 @@ func TestLeaderServesBesideUnknownNode(t *testing.T) {
 		processtest.RequireNoError(t, os.CopyFS(d.getDataDirectory(index), os.DirFS(copies[index])))
 		d.startNode(index, "1")
 	}
-	d.waitForStatusText("node-0 does not know the running node with ID 4")
-	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "5s")
+	// The first shard has lost the addition. Until its leader has logged that, the request times out instead.
+	d.waitForStatusText("hamburg/shard-1 refuses service")
+	processtest.CheckContains(t, d.runAsOperator(1, "backup", filepath.Join(t.TempDir(), "cluster.backup")), "has lost commits")
 }
 
 // A repeated command adds an unrecorded removal to the deployment's cluster file.

@@ -689,6 +689,8 @@ type NodeStatus struct {
 	UnfinishedRestore string `protobuf:"bytes,62,opt,name=unfinished_restore,json=unfinishedRestore,proto3" json:"unfinished_restore,omitempty"`
 	// A running node of the cluster that the topology of this node lacks, or 0.
 	UnknownPeerId uint32 `protobuf:"varint,63,opt,name=unknown_peer_id,json=unknownPeerId,proto3" json:"unknown_peer_id,omitempty"`
+	// A running node that the topology lacks and that has data of another instance, or 0. No group serves beside it.
+	ForeignNodeId uint32 `protobuf:"varint,67,opt,name=foreign_node_id,json=foreignNodeId,proto3" json:"foreign_node_id,omitempty"`
 	// What add-site records of the node.
 	Creator   *Creator         `protobuf:"bytes,66,opt,name=creator,proto3" json:"creator,omitempty"`
 	Scrub     *ScrubStatus     `protobuf:"bytes,80,opt,name=scrub,proto3" json:"scrub,omitempty"`
@@ -956,6 +958,13 @@ func (x *NodeStatus) GetUnfinishedRestore() string {
 func (x *NodeStatus) GetUnknownPeerId() uint32 {
 	if x != nil {
 		return x.UnknownPeerId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetForeignNodeId() uint32 {
+	if x != nil {
+		return x.ForeignNodeId
 	}
 	return 0
 }
@@ -3023,7 +3032,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xe0\x0e\n" +
+	"waitingFor\"\x88\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3064,7 +3073,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +
-	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x123\n" +
+	"\x0funknown_peer_id\x18? \x01(\rR\runknownPeerId\x12&\n" +
+	"\x0fforeign_node_id\x18C \x01(\rR\rforeignNodeId\x123\n" +
 	"\acreator\x18B \x01(\v2\x19.fencetx.admin.v1.CreatorR\acreator\x123\n" +
 	"\x05scrub\x18P \x01(\v2\x1d.fencetx.admin.v1.ScrubStatusR\x05scrub\x12?\n" +
 	"\tdirectory\x18n \x01(\v2!.fencetx.admin.v1.DirectoryStatusR\tdirectory\x12\x1e\n" +

@@ -80,6 +80,10 @@ func (c Controller) Advance(goal Goal) (Progress, error) {
 	if err == nil && len(work.moves)+len(work.awaited) > 0 {
 		return c.advanceMoves(work, goal.SkipsHandover), nil
 	}
+	if err == nil && goal.Change.AddsNode() && len(work.changes) == 0 {
+		// No transaction confirms it, because the groups may wait for the node, whose files the caller has yet to write.
+		return Progress{IsDone: true}, nil
+	}
 	var next *topology.Topology
 	if err == nil {
 		next, err = c.applyChanges(work.changes)

@@ -199,3 +199,17 @@ func TestRemovalKeepsTheSubstitutesOfASilentSite(t *testing.T) {
 		c.reachGoal(newRemovalGoal(name))
 	}
 }
+
+// The groups may wait for the added node, which cannot start before the command has ended.
+func TestCommittedAdditionNeedsNoTransaction(t *testing.T) {
+	for _, goal := range []Goal{newSiteGoal(), {Change: topology.Change{Kind: topology.ChangeAddNode, Site: "a", Node: "a4"}}} {
+		c := newFakeCluster(t, "a", "b", "c")
+		if progress := c.takeStep(goal); !progress.Change.AddsNode() {
+			t.Fatalf("progress = %+v, expected the commit of %s", progress, goal.Change)
+		}
+		c.hasNoTopologyShard = true
+		if progress := c.takeStep(goal); !progress.IsDone {
+			t.Errorf("progress = %+v after the commit of %s, expected IsDone", progress, goal.Change)
+		}
+	}
+}

@@ -216,6 +216,16 @@ func (t *Topology) MergeChanges(changes []Change) (*Topology, error) {
 	return t.ApplyChanges(changes[commonCount:]...)
 }
 
+// CountCommonGroups returns the number of groups in the last version that precedes both t and other.
+func (t *Topology) CountCommonGroups(other *Topology) int {
+	commonCount := 0
+	for commonCount < min(t.GetVersion(), other.GetVersion()) && t.Changes[commonCount] == other.Changes[commonCount] {
+		commonCount++
+	}
+	common, _ := t.GetInitial().ApplyChanges(t.Changes[:commonCount]...) // They have been applied before.
+	return len(common.Groups)
+}
+
 // applyChange replaces, and never modifies, the slices inside a site or a group, which earlier versions share.
 func (t *Topology) applyChange(change Change) error {
 	if change.HasCreators() && !change.AddsGroups() {

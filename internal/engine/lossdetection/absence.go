@@ -15,6 +15,9 @@ import (
 //
 // Old disks can have an absence that has ended since. So a node that has heard the return stores the next absence only
 // with later marks of the groups whose fixed witness it is.
+//
+// An added node needs no silence to be absent before its first frame. Any mark since this process started is later than
+// what an earlier process may have heard from it.
 
 const (
 	// A node without replicas is absent after a silence of Config.ReplacementDelay, within these bounds, so that the absence
@@ -27,9 +30,10 @@ const (
 // recordAbsences starts and ends absences. It starts none while a replica may have an old disk, which may have forgotten
 // what it told a silent node.
 func (t *Tracker) recordAbsences() {
-	if t.tickCount%absenceTickCount != 0 {
+	if t.tickCount%absenceTickCount != 0 && !t.hasAddedNode {
 		return
 	}
+	t.hasAddedNode = false
 	hasReplica := make([]bool, len(t.peers))
 	for index := range t.config.Topology.Groups {
 		for _, node := range t.config.Topology.Groups[index].Descriptor.ListMembers() {
@@ -50,6 +54,8 @@ func (t *Tracker) recordAbsences() {
 	for _, node := range t.members {
 		switch lastReceivedAt := t.peers[node].lastReceivedAt; {
 		case hasReplica[node] || t.isAbsent(node) || t.isExcludedWitness(node):
+		case t.peers[node].isUnstarted && t.hasMarksSince(t.startedAt):
+			t.absentNodes, t.isDirty, t.nextStoreAt = append(t.absentNodes, node), true, 0
 		case now-lastReceivedAt >= absenceDelay && t.hasMarksSince(lastReceivedAt+absenceDelay/2):
 			t.absentNodes, t.isDirty = append(t.absentNodes, node), true
 		case now-lastReceivedAt >= absenceDelay/2 && t.isLinked(node):
@@ -62,7 +68,7 @@ func (t *Tracker) recordAbsences() {
 // Such a mark covers all that a node which failed before start has heard of the group.
 func (t *Tracker) hasMarksSince(start time.Duration) bool {
 	for _, group := range t.config.Topology.Groups {
-		if int(group.ID) < len(t.markReceivedAt) && t.markReceivedAt[group.ID] >= start {
+		if int(group.ID) < len(t.markReceivedAt) && t.markReceivedAt[group.ID] > start {
 			continue
 		}
 		for index := range fixedWitnessCount {
@@ -84,7 +90,7 @@ func (t *Tracker) isAbsent(node ident.NodeID) bool { return slices.Contains(t.ab
 
 // recordPresence follows each frame of node.
 func (t *Tracker) recordPresence(node ident.NodeID) {
-	t.peers[node].lastReceivedAt = t.config.Clock.GetElapsed()
+	t.peers[node].lastReceivedAt, t.peers[node].isUnstarted = t.config.Clock.GetElapsed(), false
 	t.endAbsence(node)
 }
 

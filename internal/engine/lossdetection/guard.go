@@ -177,7 +177,7 @@ func (g *Guard) askRemainingNodes() {
 }
 
 func (g *Guard) hasHeardWitnesses() bool {
-	if knowsAllPeers := g.tracker.config.KnowsAllPeers; g.witnessCount > 0 && knowsAllPeers != nil && !knowsAllPeers() {
+	if hasAll := g.tracker.config.HasAllIntroductions; g.witnessCount > 0 && hasAll != nil && !hasAll() {
 		return false
 	}
 	waitTime := g.tracker.config.Clock.GetElapsed() - g.electedAt
@@ -197,7 +197,7 @@ func (g *Guard) hasVerifiedLog() bool {
 func (g *Guard) startServingIfAllowed() {
 	g.askRemainingNodes()
 	// The node may have received evidence since the election.
-	if !g.hasVerifiedLog() || !g.checkOwnEvidence() {
+	if g.tracker.GetForeignNode() != 0 || !g.hasVerifiedLog() || !g.checkOwnEvidence() {
 		return
 	}
 	g.state, g.proposedTime = stateServing, g.tracker.getWallSeconds()
@@ -320,6 +320,9 @@ func (g *Guard) runTimers() {
 	case g.state != stateServing:
 		g.sendQueries()
 		g.startServingIfAllowed()
+	case g.tracker.GetForeignNode() != 0:
+		// The leader of the next term waits until that node has stopped.
+		g.tracker.host.RaiseTerm(g.group, g.term+1)
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 	messagePendingEvidence
 	// messageFounder is the nonce of a messageQuery that a founder answers.
 	messageFounder
+	// messageForeignNode is a foreignNode. It concerns all groups.
+	messageForeignNode
 )
 
 // maxUnsentBytes bounds the messages that wait for one peer's next frame.
@@ -106,6 +108,7 @@ func (t *Tracker) EncodeSection(w *wire.Writer, to ident.NodeID) {
 	if !t.isAbsent(to) {
 		t.putMarks(w, to)
 	}
+	t.putForeignNode(w)
 	w.PutByte(messageEnd)
 }
 
@@ -165,6 +168,7 @@ type message struct {
 	voter       ident.NodeID
 	incarnation link.Incarnation
 	forwarded   forwardedMessage
+	foreign     foreignNode
 }
 
 func readMessage(r *wire.Reader, kind byte) (m message) {
@@ -184,6 +188,8 @@ func readMessage(r *wire.Reader, kind byte) (m message) {
 		m.voter, m.incarnation = ident.NodeID(r.GetUint32()), link.Incarnation(r.GetFixed())
 	case messageReturn:
 		m.returned = ident.NodeID(r.GetUint32())
+	case messageForeignNode:
+		m.foreign = readForeignNode(r)
 	case messageForwardedQuery, messageForwardedEvidence:
 		m.forwarded = readForwardedMessage(r, kind)
 	default:
@@ -210,6 +216,8 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 		if g := t.findGuard(m.group); g != nil && g.state == stateWaiting && g.nonce == m.nonce && !slices.Contains(g.founders, from) {
 			g.founders = append(g.founders, from)
 		}
+	case messageForeignNode:
+		t.mergeForeignNode(m.foreign)
 	case messageReturn:
 		t.recordReturn(m.returned)
 	case messageQuery:

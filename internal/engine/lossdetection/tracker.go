@@ -30,8 +30,8 @@ type Config struct {
 	Clock            *clock.Clock
 	Random           *rand.Rand
 	Logger           *slog.Logger
-	// KnowsAllPeers, unless nil, is false while a node may run that Topology lacks, and that no leader can ask.
-	KnowsAllPeers func() bool
+	// HasAllIntroductions, unless nil, is false while a node may run that Topology lacks, and whose evidence has not arrived.
+	HasAllIntroductions func() bool
 	// PrecedesGroup, unless nil, reports that a bootstrap has created group after the start of this process.
 	PrecedesGroup func(group ident.GroupID) bool
 	// GenerationNonce identifies the node's generation, whose plan has declared LostNodes lost.
@@ -56,8 +56,13 @@ type Tracker struct {
 	returnedNodes []ident.NodeID
 	// absentNodes has the nodes that get no marks (absence.go).
 	absentNodes []ident.NodeID
+	// hasAddedNode reports an addition since the last search for absent nodes.
+	hasAddedNode bool
+	// startedAt is the local time of NewTracker.
+	startedAt time.Duration
 	// markReceivedAt is indexed by group. It has the local time of the last mark of a leader that serves.
 	markReceivedAt []time.Duration
+	foreign        foreignNode
 	forwardingState
 	evidenceTable
 	// dependencies is indexed by group. It has the marks that the next entry of each leader on this node must cover.
@@ -69,13 +74,15 @@ type peer struct {
 	incarnation link.Incarnation
 	// lastReceivedAt is the local time of the last frame.
 	lastReceivedAt time.Duration
+	// isUnstarted reports a node whose addition the Tracker has seen, and that has sent no frame since.
+	isUnstarted bool
 	// unsent has the messages for the next frame.
 	unsent wire.Writer
 }
 
 // NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{config: config}
+	t := &Tracker{config: config, startedAt: config.Clock.GetElapsed()}
 	t.forwardingQueues = map[ident.NodeID]*wire.Writer{}
 	t.SetTopology(config.Topology)
 	return t
@@ -94,10 +101,11 @@ func (t *Tracker) SetTopology(next *topology.Topology) {
 			t.createdGroups = append(t.createdGroups, group.ID)
 		}
 	}
-	previousMembers := t.members
+	previousMembers, isAddition := t.members, len(next.Nodes) > len(t.config.Topology.Nodes)
+	t.hasAddedNode = t.hasAddedNode || isAddition
 	t.config.Topology, t.forwarders = next, nil
 	for len(t.peers) <= len(next.Nodes) {
-		t.peers = append(t.peers, peer{lastReceivedAt: t.config.Clock.GetElapsed()})
+		t.peers = append(t.peers, peer{lastReceivedAt: t.config.Clock.GetElapsed(), isUnstarted: isAddition})
 	}
 	t.members = container.ConvertSlice(next.ListMembers(), func(node topology.Node) ident.NodeID { return node.ID })
 	for _, g := range t.guards {

@@ -58,9 +58,7 @@ func (t *Transport) answerHello(c *connection, peer ident.NodeID) error {
 	}
 	l := t.findLink(peer)
 	if l == nil {
-		t.lastUnknownDial.Store(&unknownDial{peer: peer, refusedAt: t.getElapsed()})
-		err := fmt.Errorf("%w: certificate names node %d: %w", errRefused, peer, errUnknownPeer)
-		return errors.Join(err, writeHello(c.session, t.newHello(statusUnknownNode, 0)))
+		return t.refuseUnknownPeer(c, peer)
 	}
 	if request.status == statusProbe {
 		return writeHello(c.session, t.newHello(statusProbe, 0))

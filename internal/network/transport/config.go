@@ -52,6 +52,8 @@ type Config struct {
 	Listener net.Listener
 	// Peers lists every node that may be dialled or accepted. An entry for Self is ignored.
 	Peers map[ident.NodeID]Peer
+	// Introducer may be nil.
+	Introducer Introducer
 	// Fingerprint is readable text, at most MaxFingerprintBytes long, that describes the settings that all
 	// nodes must share. A peer with another fingerprint is refused.
 	Fingerprint string

@@ -151,6 +151,13 @@ func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection) er
 	if err != nil {
 		return err
 	}
+	if reply.status == statusUnknownNode {
+		// The peer may dial as soon as it has the introduction, and that dial must not lose against this one.
+		l.mutex.Lock()
+		attempt.helloID = 0
+		l.mutex.Unlock()
+		return t.introduceSelf(c, l.id)
+	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -162,8 +169,6 @@ func (t *Transport) requestLink(l *link, attempt *dialAttempt, c *connection) er
 		return errDuplicate
 	case reply.status == statusIdentityInUse:
 		return t.reportDuplicate(l)
-	case reply.status == statusUnknownNode:
-		return fmt.Errorf("%w: node %d is not among the configured peers of node %d", errRefused, t.self, l.id)
 	case reply.status != statusAccepted:
 		return fmt.Errorf("%w: reply has status %d, expected %d", errRefused, reply.status, statusAccepted)
 	}

@@ -22,6 +22,7 @@ const (
 	statusAccepted
 	// statusDuplicate tells the dialler that a connection in the other direction takes precedence.
 	statusDuplicate
+	// statusUnknownNode precedes an exchange of introductions (unknown.go).
 	statusUnknownNode
 	// statusIncompatible refuses a disjoint version range or another fingerprint.
 	statusIncompatible

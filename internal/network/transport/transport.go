@@ -68,7 +68,9 @@ type Transport struct {
 	waitState        atomic.Int32
 	isIssuerCheckDue atomic.Bool
 	failure          atomic.Pointer[error]
-	lastUnknownDial  atomic.Pointer[unknownDial]
+
+	introducer Introducer
+	unknown    unknownPeers
 
 	// updatedLinks holds the links whose update Poll has yet to apply.
 	updateMutex  sync.Mutex
@@ -94,6 +96,8 @@ func New(config Config) (*Transport, error) {
 		tlsConfig:     config.Credentials.NewPeerTLSConfig(),
 		listener:      config.Listener,
 		links:         make(map[ident.NodeID]*link, len(config.Peers)),
+		introducer:    config.Introducer,
+		unknown:       unknownPeers{dials: map[ident.NodeID]unknownDial{}},
 		startTime:     time.Now(),
 		readBuffer:    make([]byte, readBufferBytes),
 		writeBuffer:   make([]byte, 0, writeBufferBytes),
@@ -158,6 +162,7 @@ func (t *Transport) Poll(handler Handler) {
 			t.scheduleLink(l)
 		}
 	}
+	t.deliverIntroductions()
 	now := t.getElapsed()
 	t.releaseHeldFrames(handler, now)
 	isCheckDue := t.checkTicker.Fire(now, checkInterval)

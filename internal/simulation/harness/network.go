@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -217,6 +218,8 @@ func (l *Link) deliverFrame(used *connection, frame []byte) {
 	case used.isBroken || receiver != used.ends[0] && receiver != used.ends[1]:
 		// The receiver's kernel answers a segment of an unknown connection with a reset.
 		l.getReverse().scheduleLinkDown(used, l.delay)
+	case int(l.from.id) > l.to.knownNodeCount:
+		l.exchangeIntroductions()
 	default:
 		receiver.setConnection(l.from.id, used)
 		receiver.enqueueInput(func() {
@@ -228,5 +231,23 @@ func (l *Link) deliverFrame(used *connection, frame []byte) {
 				borrowed.Reset()
 			}
 		})
+	}
+}
+
+// exchangeIntroductions stands for a dial that the receiver refuses because its topology lacks the sender.
+func (l *Link) exchangeIntroductions() {
+	if !l.from.IsRunning() || !l.to.IsRunning() {
+		return
+	}
+	for _, direction := range []*Link{l, l.getReverse()} {
+		if receiver, from := direction.to.process, direction.from.id; !direction.IsBlocked() {
+			introduction := direction.from.GetEngine().EncodeIntroduction()
+			receiver.enqueueInput(func() {
+				receiver.engine.HandleIntroduction(from, introduction)
+				if !slices.Contains(receiver.introducedPeers, from) {
+					receiver.introducedPeers = append(receiver.introducedPeers, from)
+				}
+			})
+		}
 	}
 }

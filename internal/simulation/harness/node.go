@@ -70,6 +70,8 @@ type process struct {
 	inputs []func()
 	// connections has, by peer index, the connection that this process believes to be open.
 	connections []*connection
+	// introducedPeers has the nodes whose introductions the engine has handled.
+	introducedPeers []ident.NodeID
 	// wakeTime is the simulated time of the next iteration, if isWakeScheduled.
 	wakeTime                time.Duration
 	isWakeScheduled         bool
@@ -138,7 +140,7 @@ func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bo
 	}
 	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
 	config.Disconnect, config.OnRelayPlan = p.closeConnection, p.recordRelayPlan
-	n.knownNodeCount, config.KnowsAllPeers = len(n.topology.Nodes), n.knowsAllPeers
+	n.knownNodeCount, config.HasAllIntroductions = len(n.topology.Nodes), p.hasAllIntroductions
 	for index := range config.Seed {
 		config.Seed[index] = byte(c.random.Uint32())
 	}
@@ -238,9 +240,16 @@ func (n *Node) ListDivergedGroups() []ident.GroupID {
 }
 
 // knowsAllPeers stands for the transport, which notices the dials of a node that the topology lacks.
-func (n *Node) knowsAllPeers() bool {
-	return !slices.ContainsFunc(n.cluster.nodes, func(peer *Node) bool {
-		return int(peer.id) > n.knownNodeCount && peer.IsRunning() && !n.cluster.GetLink(peer.id, n.id).IsBlocked()
+func (n *Node) knowsAllPeers() bool { return !slices.ContainsFunc(n.cluster.nodes, n.isUnknownDialler) }
+
+func (n *Node) isUnknownDialler(peer *Node) bool {
+	return int(peer.id) > n.knownNodeCount && peer.IsRunning() && !n.cluster.GetLink(peer.id, n.id).IsBlocked()
+}
+
+// hasAllIntroductions stands for the transport too. A node without an engine that runs does not dial.
+func (p *process) hasAllIntroductions() bool {
+	return !slices.ContainsFunc(p.node.cluster.nodes, func(peer *Node) bool {
+		return p.node.isUnknownDialler(peer) && !peer.GetEngine().IsStandby() && !slices.Contains(p.introducedPeers, peer.id)
 	})
 }
 
