@@ -8,7 +8,10 @@
 
 **Fix.** A check that needs no cause. The replies of the shards raise the node's clock, so at the end the node knows how old the timestamp was, by their clocks, when the request arrived. Above the limit it answers `unavailable`, and the retry has the raised clock.
 
+The tester then found a second cause. `status` reported doubt for a skew above the bound, and the copies did not, so for about 10 s a node with a slow clock reported doubt and still answered from them.
+Both now use `Clock.IsInDoubt`. A node with such a skew reads at the shards.
+
 **Options.** A fresh snapshot whenever no copy is recent would replace the rules on pauses. But a snapshot whose timestamp comes from one shard's copy would still read another shard whose clock is ahead, and stale reads of other records would always wait for writers.
 The rules on pauses stay, because after a pause of all nodes no clock is ahead.
 
-**Test.** `TestStaleSnapshotUnderSlowClock`, with its mutant.
+**Tests.** `TestStaleSnapshotUnderSlowClock` and `TestCopyUnderReportedSkew`, with their mutants. Six mutants of the rules on pauses now also remove the new check, which had become a second defence.

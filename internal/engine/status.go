@@ -67,7 +67,7 @@ func (e *Engine) GetStatus() Status {
 	status := Status{IsReady: !e.isClosed && !e.topology.GetNode(e.self).IsRemoved && e.host.HasPulledDirectory() && !e.host.HasUnstartedVoter(),
 		IsSettled: !e.host.HasUnsettledReplica() && !e.isConnectingShardLeaders(), Steps: map[ident.GroupID]membership.Step{},
 		Topology: e.topology, Now: e.clock.GetNow(), ClockRate: clockHealth.Rate, ClockSkew: clockHealth.Skew, Health: e.health.GetReport(),
-		IsClockDoubt: clockHealth.IsRateDoubt || clockHealth.IsAhead || clockHealth.Skew.Abs() > e.settings.SkewBound,
+		IsClockDoubt: e.clock.IsInDoubt(e.settings.SkewBound),
 		Groups:       e.host.GetStatus(), Revocations: e.revocations.GetSingleCount() + e.revocations.GetPartialCount(),
 		ConnectionCount: e.router.CountConnections(), Counters: e.counters}
 	for _, m := range e.machines {

@@ -329,6 +329,17 @@ func TestCopyUnderSlowClock(t *testing.T) {
 	q.checkQuotes(time.Second)
 }
 
+func TestCopyUnderReportedSkew(t *testing.T) {
+	q := startQuoter(t, nodeZ, x, y)
+	q.setClockRate(nodeZ, 0.2)
+	for end := q.cluster.GetTime() + progressTimeout; !q.getStatus(nodeZ).IsClockDoubt; q.checkQuotes(quoteInterval) {
+		q.requireSetup(q.cluster.GetTime() < end, "Z reports no clock doubt")
+	}
+	q.isolateNode()
+	q.commitChange()
+	q.checkQuotes(time.Second)
+}
+
 func TestStaleSnapshotUnderSlowClock(t *testing.T) {
 	q := startQuoter(t, nodeZ, x, y)
 	q.setClockRate(nodeZ, 0.2)

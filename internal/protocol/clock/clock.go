@@ -42,8 +42,8 @@ type Clock struct {
 	isConfirmed bool
 	// hasRewound reports that most peers have refused the clock as far ahead, so it does not trail them.
 	hasRewound bool
-	// isCopyInDoubt is the result of IsInDoubt for an executor's copy, which has no monitor.
-	isCopyInDoubt bool
+	// copiedDoubt is the result of getDoubt for an executor's copy, which has no monitor.
+	copiedDoubt doubt
 }
 
 // New returns a clock that reads source. With usesWallClock it is never below the wall clock.
@@ -139,12 +139,23 @@ func (c *Clock) Confirm() { c.isConfirmed = true }
 // IsConfirmed reports whether Confirm has been called.
 func (c *Clock) IsConfirmed() bool { return c.isConfirmed }
 
-// IsInDoubt reports that the clock's rate differs from that of its peers, or that it is far ahead of them.
-func (c *Clock) IsInDoubt() bool {
+// IsInDoubt reports a wrong rate, a lead over the peers, or a wall clock that differs from theirs by more than skewBound.
+func (c *Clock) IsInDoubt(skewBound time.Duration) bool {
+	doubt := c.getDoubt()
+	return doubt.isWrong || doubt.skew.Abs() > skewBound
+}
+
+// doubt is what the monitor has found.
+type doubt struct {
+	isWrong bool
+	skew    time.Duration
+}
+
+func (c *Clock) getDoubt() doubt {
 	if c.source == nil {
-		return c.isCopyInDoubt
+		return c.copiedDoubt
 	}
-	return c.monitor.isAhead || c.monitor.isRateDoubt()
+	return doubt{isWrong: c.monitor.isAhead || c.monitor.isRateDoubt(), skew: c.monitor.skew}
 }
 
 // CanRewind reports whether the clock is far ahead of most peers and Rewind would make it level.

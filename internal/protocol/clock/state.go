@@ -10,13 +10,14 @@ type State struct {
 	running                    time.Duration
 	isConfirmed, usesWallClock bool
 	// isOriginal is false for the state of an executor's copy.
-	isOriginal, isInDoubt bool
+	isOriginal bool
+	doubt      doubt
 }
 
 // GetState returns the argument for another clock's MergeState.
 func (c *Clock) GetState() State {
 	return State{now: c.now, floor: c.floor, elapsed: c.elapsed, jumpedAt: c.jumpedAt, wallOffset: c.wallOffset, running: c.running,
-		wallJumpedAt: c.wallJumpedAt, isConfirmed: c.isConfirmed, usesWallClock: c.usesWallClock, isOriginal: c.source != nil, isInDoubt: c.IsInDoubt()}
+		wallJumpedAt: c.wallJumpedAt, isConfirmed: c.isConfirmed, usesWallClock: c.usesWallClock, isOriginal: c.source != nil, doubt: c.getDoubt()}
 }
 
 // MergeState raises the clock to state, which is of the same process. The zero Clock is a copy that
@@ -30,7 +31,7 @@ func (c *Clock) MergeState(state State) {
 		c.wallOffset = state.wallOffset
 	}
 	if state.isOriginal {
-		c.isCopyInDoubt = state.isInDoubt
+		c.copiedDoubt = state.doubt
 	}
 	c.running, c.usesWallClock = max(c.running, state.running), c.usesWallClock || state.usesWallClock
 	c.sampleAge()
