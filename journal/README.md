@@ -447,6 +447,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
+- [A recovery from a damaged log deleted the intact entries after the damage](bug-salvage-drops-later-entries.md)
 - [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)
 - [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)

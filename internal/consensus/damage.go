@@ -249,6 +249,10 @@ func (g *group) advanceSalvage() {
 	if g.salvageTicket == 0 || g.salvageTicket > h.durableTicket || g.checkpoint != nil || g.isInstallingSnapshot() {
 		return
 	}
+	// The group continues without the entries that follow the damage, of which this may be the only copy.
+	if (g.detached != nil || g.isBeingCopied()) && !g.advanceCopy() {
+		return
+	}
 	g.logger.Warn("an operator recovers the group from this damaged replica", "reason", g.directoryEntry.Damage.GetReason())
 	wasCheckpointDamaged := g.isCheckpointDamaged()
 	g.salvageTicket, g.detached, g.directoryEntry.Damage = 0, nil, directory.Damage{}

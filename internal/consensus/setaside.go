@@ -37,14 +37,19 @@ func (g *group) hasEntries() bool {
 	return g.log.GetLastIndex() > 0 || g.detached != nil || g.isCheckpointDamaged()
 }
 
-// advanceSetAside takes one step for a replica in directory.ReplicaSetAsideDue. The node copies one replica at a time.
+// advanceSetAside takes one step for a replica in directory.ReplicaSetAsideDue.
 func (g *group) advanceSetAside() {
+	if g.advanceCopy() {
+		g.host.deleteReplica(g.directoryEntry)
+	}
+}
+
+// advanceCopy takes one step, and reports that Config.SetAside now has a copy of the replica. The node copies one replica at a time.
+func (g *group) advanceCopy() (isComplete bool) {
 	h := g.host
 	switch current := h.replicaCopy; {
 	case current != nil:
-		if current.replica.Group == g.id && current.isFinished() {
-			g.completeSetAside()
-		}
+		return g.isBeingCopied() && current.isFinished() && g.completeSetAside()
 	case g.checkpoint != nil || g.isInstallingSnapshot():
 	case g.log.Base.Index > g.manifest.last.Index && !g.isMachineEmpty:
 		// The log in memory has dropped entries that the checkpoint lacks.
@@ -54,16 +59,21 @@ func (g *group) advanceSetAside() {
 		started, archive := h.replicaCopy, h.config.SetAside
 		h.config.Store.RunInBackground(func() { started.writeArchive(archive) })
 	}
+	return false
+}
+
+func (g *group) isBeingCopied() bool {
+	return g.host.replicaCopy != nil && g.host.replicaCopy.replica.Group == g.id
 }
 
 // completeSetAside stops the node if the copy has failed. After new damage, the next copy omits the damaged keys.
-func (g *group) completeSetAside() {
+func (g *group) completeSetAside() (isComplete bool) {
 	if err := g.host.stopReplicaCopy(); err != nil {
 		g.handleReadError("set the replica aside", err)
-		return
+		return false
 	}
 	g.logger.Warn("set the replica aside, because it may have entries that its group lacks", "index", g.log.GetLastIndex())
-	g.host.deleteReplica(g.directoryEntry)
+	return true
 }
 
 // stopReplicaCopy cancels the copy unless it has finished, and returns its result.

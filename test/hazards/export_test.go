@@ -184,3 +184,24 @@ func TestFrozenEmptyNodeRefusesDiscard(t *testing.T) {
 		t.Fatalf("Y has the state %+v, expected generation %s", node.GetDisk().GetState(), expected)
 	}
 }
+
+// X has the longest log even before its damage, so the group continues from that part.
+func TestSalvageDropsLaterEntries(t *testing.T) {
+	s := newExportScenario(t)
+	node := s.cluster.GetNode(nodeX)
+	damage := exportDamage{apply: func(disk *memdisk.Disk) { damageLogRecords(disk, "logged/2") }, lostNames: []string{"logged/2"}}
+	damage.apply(node.GetDisk())
+	node.Start()
+	s.runFor(stepTimeout)
+	s.requireSetup(s.planRecovery(nodeQ).SalvagedLog != nil, "X is not the source")
+	s.recoverAt(nodeQ)
+	s.waitUntilServing(nodeX, nodeQ)
+	copies := node.GetDisk().ListSetAside()
+	if len(copies) != 1 {
+		t.Fatalf("X has set aside %d replicas, expected one with the entries after the damage", len(copies))
+	}
+	s.checkExport(damage, func(config engine.Config, visit engine.ExportVisitor) error {
+		config.Store = copies[0].Store
+		return engine.ExportSetAsideReplica(config, shardX, visit)
+	})
+}
