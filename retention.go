@@ -27,6 +27,8 @@ type RetentionRequest struct {
 	// present. That is an OlderThan of 0, or a Before that is less than a second old.
 	Before    time.Time
 	OlderThan time.Duration
+	// IncludesUnknownAge frees those records at any cutoff, so the floor need not rise to the present.
+	IncludesUnknownAge bool
 	// Parameters is the rule's own input.
 	Parameters string
 	// IDPrefix limits the run, but not its floor, to the IDs that start with it.
@@ -84,12 +86,12 @@ func CheckArchive(ctx context.Context, directory string) (ArchiveSummary, error)
 // call it again with the same Directory. Every call frees only what its own request selects.
 func (c *Client) FreeFinished(ctx context.Context, request RetentionRequest) (RetentionSummary, error) {
 	raise := &rpc.RaiseFloorRequest{DryRun: true, Criteria: &rpc.RetentionCriteria{Rule: request.Rule, Parameters: request.Parameters,
-		IdPrefix: request.IDPrefix, Shards: container.ConvertSlice(request.Shards, func(shard ShardID) uint32 { return uint32(shard) })}}
+		IncludesUnknownAge: request.IncludesUnknownAge || time.Since(request.Before) < time.Second,
+		IdPrefix:           request.IDPrefix, Shards: container.ConvertSlice(request.Shards, func(shard ShardID) uint32 { return uint32(shard) })}}
 	if request.Before.IsZero() {
 		raise.OlderThan = durationpb.New(request.OlderThan)
 	} else {
 		raise.Criteria.Before = timestamppb.New(request.Before)
-		raise.Criteria.IncludesUnknownAge = time.Since(request.Before) < time.Second
 	}
 	options := retention.Options{Directory: request.Directory, IsDryRun: request.IsDryRun}
 	if request.OnProgress != nil {

@@ -15,6 +15,9 @@ A record of a site has no age either. A rule that knows an age sets `Candidate.I
 | Let each rule decide (not built) | The rule in the manual would still free everything. |
 | Take a cutoff near the cluster time for "no age" (not built) | The result would depend on the request's delay. The criteria have a field, which an age of 0 sets. |
 
+**A wrong guess.** Go first had no field for this, because a cutoff of the present seemed enough. The fault tests archive other IDs beside a floor that must stay old, and reported such a booking as
+neither in the cluster nor in the archive: their checker expects it archived. `RetentionRequest.IncludesUnknownAge` now states what they asked for.
+
 **Cost.** An application with other IDs must pass `--older-than 0`, which also raises the floor to the present. A rule of its own for a site's records frees nothing in a run with an age until it sets `IsOld`.
 
 **Tests.** `TestRecordOfUnknownAgeIsFreed` and `TestTokenFreesRecordOfUnknownAge`.

@@ -133,7 +133,8 @@ func (g *group) archiveBookings(ctx context.Context, directory string) error {
 		defer cancel()
 		timeout = archiveTimeout
 		cluster := g.ClusterClients[g.random.IntN(len(g.ClusterClients))]
-		retention := fencetx.RetentionRequest{Before: g.turn.epoch.Add(time.Millisecond), IDPrefix: g.turn.getIDPrefix(), Directory: directory}
+		retention := fencetx.RetentionRequest{Before: g.turn.epoch.Add(time.Millisecond), IncludesUnknownAge: true,
+			IDPrefix: g.turn.getIDPrefix(), Directory: directory}
 		_, err := freight.NewClient(cluster).Archive(attemptContext, retention, freight.Horizon{BeforeWindow: windowCount, DepartedVoyages: g.query.Voyages})
 		if err == nil {
 			retention.Rule, retention.Directory = freight.AmendmentRule, ""

@@ -55,12 +55,12 @@ func (c Cluster) FreeFinished(ctx context.Context, raise *rpc.RaiseFloorRequest,
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := checkClock(plan.Criteria.Before.AsTime(), time.Now(), "the clock of this client", "correct the clocks"); err != nil {
-		return Summary{}, err
-	}
 	r := &run{Options: options, cluster: c, criteria: plan.Criteria, summaryLock: make(chan struct{}, 1)}
 	r.summary.Cutoff = plan.Criteria.Before.AsTime().Truncate(time.Millisecond)
 	r.raiseFloor = memoizeRequest(func() (*rpc.RaiseFloorResponse, error) {
+		if err := checkClock(plan.Criteria.Before.AsTime(), time.Now(), "the clock of this client", "correct the clocks"); err != nil {
+			return nil, err
+		}
 		return c.RaiseFloor(ctx, &rpc.RaiseFloorRequest{Criteria: plan.Criteria})
 	})
 	r.ensureIdentity = memoizeRequest(func() (uint64, error) { return c.Backup.EnsureIdentity(ctx) })
