@@ -85,7 +85,7 @@ func (c *composer) registerProcedures(registry *fencetx.Registry) {
 
 func (c *composer) createBooking(ctx context.Context, tx *fencetx.Tx, booking Booking, timeout time.Duration) (Outcome, error) {
 	return c.runWithBooking(ctx, tx, booking, func(booking Booking) (bookingState, error) {
-		return changeHook{c.options.OnChange}.runBooking(ctx, tx, &bookRequest{booking: booking, timeout: timeout, isComposed: true})
+		return changeHook{procedure: c.options.OnChange}.runBooking(ctx, tx, &bookRequest{booking: booking, timeout: timeout, isComposed: true})
 	})
 }
 

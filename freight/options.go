@@ -3,7 +3,6 @@ package freight
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -51,16 +50,10 @@ type ChangeNotice struct {
 // booking. A Client would take that for the answer to its own request.
 var ErrChangeRefused = fencetx.NewError("change_refused", "the application has refused the change")
 
-const (
-	// expiryHookTimeout leaves an expiry the rest of its call's deadline.
-	expiryHookTimeout = 1500 * time.Millisecond
-	// Until expiryRetryPeriod after a reservation's deadline, a conflict or an outage in the hook makes the expiry run again.
-	expiryRetryPeriod = 10 * time.Second
-)
-
 // changeHook calls Options.OnChange, which may be nil, after each function that changes a booking.
 type changeHook struct {
-	procedure *fencetx.Procedure[ChangeNotice, struct{}]
+	procedure      *fencetx.Procedure[ChangeNotice, struct{}]
+	expiryFailures *expiryFailures
 }
 
 type amendmentShard = func(context.Context, *fencetx.Tx, amendRequest) (bookingState, error)
@@ -130,26 +123,9 @@ func (h changeHook) wrapTransition(run transitionRoot) transitionRoot {
 	}
 }
 
-// reportExpiry lets no error of the procedure keep the reservation for longer than expiryRetryPeriod.
-func (h changeHook) reportExpiry(ctx context.Context, tx *fencetx.Tx, notice ChangeNotice) error {
-	hookContext, cancel := context.WithTimeout(ctx, expiryHookTimeout)
-	defer cancel()
-	err := h.callProcedure(hookContext, tx, notice)
-	if err == nil {
-		return nil
-	}
-	if fencetx.GetRetryClass(err) != fencetx.RetryNever || hookContext.Err() != nil {
-		now, timeErr := tx.GetClusterTime(ctx)
-		if timeErr != nil || now.Earliest.Before(notice.ExpiresAt.Add(expiryRetryPeriod)) {
-			return &fencetx.Error{Code: fencetx.CodeConflict, Message: "OnChange of an expiry has failed: " + err.Error()}
-		}
-	}
-	slog.Warn("a reservation expires although OnChange has failed", "booking_id", notice.Booking.ID, "error", err)
-	return nil
-}
-
 // ownErrors are those that a Client, the service or a caller's procedure interprets.
-var ownErrors = []error{ErrRejected, errAlreadyRejected, ErrAlreadyCommitted, ErrIDReused, ErrBookingNotFound, ErrBookingArchived, fencetx.ErrIDExpired}
+var ownErrors = []error{ErrRejected, errAlreadyRejected, ErrAlreadyCommitted, ErrIDReused, ErrBookingNotFound, ErrBookingArchived, fencetx.ErrIDExpired,
+	ErrInvalidField, ErrUnknownRecord, ErrWindowClosed}
 
 func (h changeHook) callProcedure(ctx context.Context, tx *fencetx.Tx, notice ChangeNotice) error {
 	_, err := h.procedure.Call(ctx, tx, fencetx.Key{}, notice)

@@ -105,7 +105,8 @@ func TestOnChangeRefusesAChange(t *testing.T) {
 		booking, second := f.newBooking("a", withSlots(f.voyage, 1)), f.newBooking("b", withSlots(f.voyage, 1))
 		f.expectStatus(freight.StatusReserved)(f.client.Reserve(f.ctx, booking, time.Hour))
 		errPrice := fencetx.NewError("wrong_price", "wrong price")
-		for returned, expected := range map[error]error{errPrice: errPrice, freight.ErrRejected: freight.ErrChangeRefused, freight.ErrAlreadyCommitted: freight.ErrChangeRefused} {
+		for returned, expected := range map[error]error{errPrice: errPrice, freight.ErrRejected: freight.ErrChangeRefused, freight.ErrAlreadyCommitted: freight.ErrChangeRefused,
+			freight.ErrInvalidField: freight.ErrChangeRefused, freight.ErrUnknownRecord: freight.ErrChangeRefused, freight.ErrWindowClosed: freight.ErrChangeRefused} {
 			f.setHook(func(context.Context, *fencetx.Tx, freight.ChangeNotice) error { return returned })
 			expectRefusal := f.expectError(expected)
 			expectRefusal(f.client.Book(f.ctx, second))
@@ -156,6 +157,52 @@ func TestOnChangeCannotPreventAnExpiry(t *testing.T) {
 		}
 		f.expectHistory(promoted, "book:committed:1")
 		f.expectSlots(f.voyage, 9)
+	})
+}
+
+func TestRequiredFailureCannotPreventAnExpiry(t *testing.T) {
+	runWithHook(t, func(f *hookFixture) {
+		f.setHook(func(ctx context.Context, tx *fencetx.Tx, notice freight.ChangeNotice) error {
+			if notice.Kind != freight.ChangeExpire {
+				return nil
+			}
+			err := tx.Add(ctx, fencetx.Key{Site: siteA, Name: "deposit"}, -10, 0, 100, fencetx.Required())
+			if notice.Booking.Metadata["error"] == "ignored" {
+				return nil
+			}
+			return err
+		})
+		for _, handling := range []string{"returned", "ignored"} {
+			booking := f.newBooking(handling, withSlots(f.voyage, 1))
+			booking.Metadata = map[string]string{"error": handling}
+			f.expectStatus(freight.StatusReserved)(f.client.Reserve(f.ctx, booking, time.Second))
+			time.Sleep(25 * time.Second)
+			f.expectStatus(freight.StatusExpired)(f.client.GetBooking(f.ctx, booking.ID))
+			f.expectStatus(freight.StatusExpired)(f.client.Confirm(f.ctx, booking.ID))
+			f.expectHistory(booking, "reserve:reserved:1")
+		}
+		f.expectSlots(f.voyage, 10)
+	})
+}
+
+func TestLateExpiryRetriesOnChange(t *testing.T) {
+	runWithHook(t, func(f *hookFixture) {
+		var callCount atomic.Int64
+		f.setHook(func(_ context.Context, _ *fencetx.Tx, notice freight.ChangeNotice) error {
+			if notice.Kind == freight.ChangeExpire && callCount.Add(1) == 1 {
+				return fencetx.ErrConflict
+			}
+			return nil
+		})
+		booking := f.newBooking("late", withSlots(f.voyage, 1))
+		// The timer is invisible until the commit, 15 s after its due time.
+		f.runTransaction(func(ctx context.Context, tx *fencetx.Tx) error {
+			_, err := freight.ReserveProcedure.Call(ctx, tx, fencetx.Key{}, freight.Reservation{Booking: booking, TimeoutMs: 1})
+			time.Sleep(15 * time.Second)
+			return err
+		})
+		f.waitForStatus(booking.ID, freight.StatusExpired)
+		f.expectHistory(booking, "reserve:reserved:1 expire:expired:1")
 	})
 }
 

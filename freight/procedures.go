@@ -30,6 +30,7 @@ var (
 	amendAtShardProcedure   = fencetx.NewProcedure[amendRequest, bookingState]("freight.amend_at_shard")
 	confirmAtShardProcedure = fencetx.NewProcedure[rawString, transition]("freight.confirm_at_shard")
 	expireAtShardProcedure  = fencetx.NewProcedure[rawString, transition]("freight.expire_at_shard")
+	expiryHookProcedure     = fencetx.NewProcedure[expiryAlternative, hookFailure]("freight.run_expiry_hook")
 	// The names and the inputs of these are stored in timers.
 	refundProcedure = fencetx.NewProcedure[deferredRefund, struct{}]("freight.refund")
 	expireProcedure = fencetx.NewProcedure[rawString, transition]("freight.expire")
@@ -44,7 +45,7 @@ func Register(registry *fencetx.Registry, optional ...Options) {
 	} else if len(optional) == 1 {
 		options = optional[0]
 	}
-	hook := changeHook{options.OnChange}
+	hook := changeHook{procedure: options.OnChange, expiryFailures: &expiryFailures{}}
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
 		adjustmentPrefix, amendmentPrefix)
 	registry.ReplicateCounters(voyagePrefix)
@@ -73,6 +74,7 @@ func Register(registry *fencetx.Registry, optional ...Options) {
 	amendAtShardProcedure.Register(registry, hook.wrapAmendment(amendAtShard))
 	confirmAtShardProcedure.Register(registry, hook.wrapTransition(confirmAtShard))
 	expireAtShardProcedure.Register(registry, hook.wrapTransition(expireAtShard))
+	expiryHookProcedure.Register(registry, hook.runExpiryAlternative)
 	expireProcedure.Register(registry, newTransitionRoot(expireAtShardProcedure))
 	refundProcedure.Register(registry, applyDeferredRefund)
 	registerRetention(registry)
