@@ -215,6 +215,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
+- [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [A vanished table, or a discard with the log on another volume, stopped a node](bug-141-vanished-table-and-log-volume.md)
@@ -446,6 +447,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
+- [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
 - [A recovery from a damaged log deleted the intact entries after the damage](bug-salvage-drops-later-entries.md)
 - [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)

@@ -16,7 +16,7 @@ Only a closed connection counts. A silent node is a partition or a failed machin
 A node also reports the loss of the coordinator to which it had forwarded the request; otherwise one surviving node would pass the request to every coordinator in turn.
 The first draft named a node by its URL in the client and by its name in a forward, so one crash could count twice. The Go client now uses names. The TypeScript client knows only URLs, so it counts the two kinds apart, and can lose three nodes.
 
-A crash at a called shard needs no rule: its group has no third leader without a quorum.
+The guess that a crash at a called shard needs no rule was wrong, because its nodes restart. The [later fix](bug-135-crashing-procedure.md) is in the nodes.
 
 ## Short-lived server certificates
 

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/server/scheduler/goroutine"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -65,6 +66,8 @@ type childFrame struct {
 	layout *topology.Topology
 	tx     fencetx.Tx
 	err    error
+	// labels are those of the goroutine that has called StartChild. They name the procedure in a crash.
+	labels goroutine.Labels
 }
 
 func (e activityExecutor[R]) RunChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) error {
@@ -78,8 +81,14 @@ func (e activityExecutor[R]) RunChild(ctx context.Context, layout *topology.Topo
 }
 
 func (e activityExecutor[R]) StartChild(ctx context.Context, layout *topology.Topology, body func(context.Context, *fencetx.Tx) error) nodeapi.Child {
-	frame := &childFrame{parent: e.reference.PinActivity(), ctx: activity.UnwrapContext(ctx), body: body, layout: layout}
-	return frame.parent.StartChildContext(ctx, frame.runBody)
+	frame := &childFrame{parent: e.reference.PinActivity(), ctx: activity.UnwrapContext(ctx), body: body, layout: layout, labels: goroutine.GetLabels()}
+	return frame.parent.StartChildContext(ctx, frame.runLabeledBody)
+}
+
+func (f *childFrame) runLabeledBody(a *activity.Activity) ([]byte, error) {
+	defer goroutine.SetLabels(goroutine.GetLabels())
+	goroutine.SetLabels(f.labels)
+	return f.runBody(a)
 }
 
 // runBody runs f.body in the child a, with a context that has the values of f.ctx and ends with f.ctx or a.

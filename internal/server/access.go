@@ -30,11 +30,8 @@ const (
 
 // configureAuthentication prepares TLS and tokens on the client port, and the client for other nodes' ports.
 func (s *Server) configureAuthentication() error {
-	peerTLS := s.certificates.NewPeerTLSConfig()
-	peerTLS.ServerName = peerServerName
-	s.peerClient = &http.Client{Transport: &http.Transport{
-		DialContext: socket.Dial, TLSClientConfig: peerTLS, IdleConnTimeout: peerIdleTimeout, DisableCompression: true,
-	}}
+	peerTLS := newPeerTLSConfig(s.certificates)
+	s.peerClient = newPeerClient(peerTLS)
 	s.closers = append(s.closers, func() error {
 		s.peerClient.CloseIdleConnections()
 		return nil
@@ -56,6 +53,18 @@ func (s *Server) configureAuthentication() error {
 	s.authenticator = authenticator
 	s.startTask(func(ctx context.Context) { authenticator.WatchFile(ctx, s.logger) })
 	return nil
+}
+
+func newPeerTLSConfig(certificates *certs.Reloader) *tls.Config {
+	peerTLS := certificates.NewPeerTLSConfig()
+	peerTLS.ServerName = peerServerName
+	return peerTLS
+}
+
+func newPeerClient(peerTLS *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: socket.Dial, TLSClientConfig: peerTLS, IdleConnTimeout: peerIdleTimeout, DisableCompression: true,
+	}}
 }
 
 // openAccessFiles opens the cluster's tokens and the audit log, which are in the data directory.

@@ -51,6 +51,7 @@ func (s *Server) getDirectoryStatus() *adminv1.DirectoryStatus {
 			"save it with `fencetx export-replicas`, then run `fencetx discard`", replica.Group)
 	}
 	status.Problems = append(status.Problems, s.listTokenProblems()...)
+	status.Problems = append(status.Problems, s.crashes.ListProblems()...)
 	s.addGaps(status)
 	return status
 }

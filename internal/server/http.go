@@ -144,6 +144,7 @@ func (s *Server) Serve(handler http.Handler) error {
 	if !hasHomePage(handler) {
 		mux.Handle(homePattern, http.RedirectHandler(dashboard.Path, http.StatusFound))
 	}
+	mux.HandleFunc(crashReportPattern, s.serveCrashReport)
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewBackupServiceHandler(backupService{s.backupCollector.Cluster},

@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
+	"github.com/galloway-freight/fencetx/internal/server/quarantine"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -34,6 +35,7 @@ var routeRights = map[string]auth.Right{
 var nodeRoutes = map[string]bool{
 	adminv1.AccessServiceExchangeTokensProcedure:   true,
 	adminv1.AccessServiceCopyAuditEntriesProcedure: true,
+	quarantine.Path: true,
 }
 
 // holdRoutes has freight's methods that renew or end a hold. A rate limit would abort the hold, or prolong its locks.
@@ -57,7 +59,7 @@ func authorizeRoute(caller *auth.Caller, pattern string, request *http.Request) 
 		return false, caller.CheckRight(auth.RightApplication, auth.RightViewer)
 	case pattern == applicationPattern:
 		err = caller.CheckRight(auth.RightApplication)
-	case nodeRoutes[path] && !caller.IsNode():
+	case nodeRoutes[path] && !caller.IsNode() && caller != auth.Anonymous:
 		err = txerror.New(txerror.PermissionDenied, "only a node may call %s", path)
 	default:
 		isAudited, err = caller.GetIdentity() != nil, caller.CheckRight(getOperatorRight(pattern, path))

@@ -54,6 +54,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/security/tokenlist"
 	"github.com/galloway-freight/fencetx/internal/server/grpcport"
 	"github.com/galloway-freight/fencetx/internal/server/limit"
+	"github.com/galloway-freight/fencetx/internal/server/quarantine"
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
@@ -89,6 +90,7 @@ type Server struct {
 	cancelExport atomic.Pointer[context.CancelCauseFunc]
 
 	timerService *timerservice.Service
+	crashes      *quarantine.List
 	balancing    balancingState
 	certificates *certs.Reloader
 
@@ -223,6 +225,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 	allProcedures := map[string]activity.Procedure{continuous.ProcedureName: s.runBackupProcedure, protocol.ReadClocksProcedure: s.readClocks}
 	s.addTimerProcedures(allProcedures)
 	maps.Copy(allProcedures, procedures)
+	s.openQuarantine(allProcedures)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle, PrecedesGroup: s.bootstrapProcess.PrecedesGroup,

@@ -41,7 +41,7 @@ var (
 	countVisitV1  = fencetx.NewProcedure[visit, string]("test.count_visit.v1")
 	countVisitV2  = fencetx.NewProcedure[visit, string]("test.count_visit.v2")
 	getVisitCount = fencetx.NewProcedure[string, int64]("test.get_visit_count")
-	// crashNode ends its process, as a panic on a goroutine of its own would.
+	// crashNode ends its process without crash output, so only the clients can limit its repeats.
 	crashNode = fencetx.NewProcedure[struct{}, struct{}]("test.crash")
 	// sleepForByte sleeps for as many seconds as the first byte of its input says.
 	sleepForByte = fencetx.NewProcedure[[]byte, struct{}]("test.sleep")
@@ -74,6 +74,7 @@ func newApplication(release string) fencetx.Application {
 		os.Exit(2)
 		return none, nil
 	})
+	registerCrashProcedures(registry)
 	if release == "1" {
 		return application
 	}

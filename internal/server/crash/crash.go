@@ -27,6 +27,9 @@ var isAllowed atomic.Bool
 // Allow declares that the process only runs one node.
 func Allow() { isAllowed.Store(true) }
 
+// IsAllowed reports whether the process has called Allow.
+func IsAllowed() bool { return isAllowed.Load() }
+
 // Schedule replaces the process with a shell, which runs the same command after downtime. The process ID stays.
 // The kernel closes every file and socket, as it does after SIGKILL.
 func Schedule(downtime time.Duration) error {

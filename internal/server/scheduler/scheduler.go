@@ -137,6 +137,8 @@ func (s *Scheduler) ensureSpare() {
 }
 
 func (s *Scheduler) runWorker() {
+	// The task that has started the worker must not be blamed for its crash.
+	goroutine.SetLabels(nil)
 	wake := make(chan struct{}, 1)
 	for isOpen := true; isOpen; _, isOpen = <-wake {
 		s.mutex.Lock()
