@@ -90,6 +90,11 @@ func (s encodeOnlyState) MarshalText() ([]byte, error) {
 	return fmt.Appendf(nil, "state-%d", int(s)), nil
 }
 
+// encodeOnlyName has no method that decodes.
+type encodeOnlyName struct{ text string }
+
+func (n encodeOnlyName) MarshalText() ([]byte, error) { return []byte(n.text), nil }
+
 // ringNode is a cyclic value that its methods restore.
 type ringNode struct {
 	label          int
@@ -170,6 +175,7 @@ func TestSenderRefusesChangedValue(t *testing.T) {
 		"nil message in a list":    {getEncodingError(&structpb.ListValue{Values: []*structpb.Value{nil}}), "field Values[0] has nil"},
 		"narrow binary encoding":   {getEncodingError(narrowAmount{1<<32 + 5}), "field Amount "},
 		"beside an encode-only":    {getEncodingError(reportedState{1, 5}), "field amount is unexported"},
+		"invalid encode-only text": {getEncodingError(newHolder(encodeOnlyName{"M\xfcller"})), "field Value has the text"},
 		"error value":              {getEncodingError(newHolder(errors.New("text"))), "field Value.s is unexported"},
 	} {
 		if test.err == nil || !strings.Contains(test.err.Error(), test.expected) {

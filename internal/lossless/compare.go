@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"strings"
 	"time"
+	"unicode/utf8"
 	"unsafe"
 
 	"google.golang.org/protobuf/proto"
@@ -56,7 +57,7 @@ func (c *comparer) compareValues(sent, received reflect.Value) error {
 	info := getTypeInfo(sent.Type())
 	switch {
 	case c.skipsEncodeOnly && (info.isEncodeOnly || kind == reflect.Map && getTypeInfo(sent.Type().Key()).isEncodeOnly):
-		return nil
+		return checkEncodedText(sent)
 	case info.isEqual != nil:
 		if info.isEqual(getAddress(sent), getAddress(received)) || reflect.DeepEqual(sent.Interface(), received.Interface()) {
 			return nil
@@ -83,6 +84,16 @@ func (c *comparer) compareValues(sent, received reflect.Value) error {
 		}
 	}
 	return newChangeError(sent, received)
+}
+
+// checkEncodedText fails if JSON would replace bytes of the result of a method MarshalText of value.
+func checkEncodedText(value reflect.Value) error {
+	if marshaler, hasText := reflect.TypeAssert[encoding.TextMarshaler](getAddress(value)); hasText {
+		if text, _ := marshaler.MarshalText(); !utf8.Valid(text) { // json.Marshal has reported any error that matters.
+			return &fieldError{problem: fmt.Sprintf("has the text %.64q, which is not valid UTF-8", text)}
+		}
+	}
+	return nil
 }
 
 func isEqualScalar(sent, received reflect.Value) bool {
