@@ -22,10 +22,14 @@ Both succeeded, and 300 ms later `x` was `"first"` for good, in 10 of 10 rounds.
 None of the rejected options was built; the table is by argument.
 
 **Fix.** Rule N17. The first attempt reads the counter in parallel with the procedure, and a repeat locks and writes it first, so a first attempt that still runs ends before its repeat starts.
-A final answer from `RecordError` cancels the root's children, including that read, so the read is then repeated. The read does not count towards the limit on unfinished children.
+A final answer from `RecordError` cancels the root's children, except for that read. The read does not count towards the limit on unfinished children.
 `RunTransaction` and `runTransaction` need no counter: after a commit with an unknown outcome, they ask the coordinator until that attempt is decided.
 
-The first version drew the run ID from `crypto/rand`. The simulated benchmark loads its inventory with such runs, so two of its runs with one seed differed. The ID now comes from the retry clock, which a simulation replaces.
+**A regression of the first version,** found by a model-labelled tester. The root waited for the read after the procedure had returned, and only then checked for goroutines that still waited for a child.
+With 40 ms between sites, such a goroutine's debit was accepted meanwhile and committed without its credit, in 8 of 12 runs. The root now ends its body at once, and takes the read's result before it prepares
+(`TestIdempotentRunRefusesWaitingGoroutine`).
+
+The first version also drew the run ID from `crypto/rand`. The simulated benchmark loads its inventory with such runs, so two of its runs with one seed differed. The ID now comes from the retry clock, which a simulation replaces.
 
 **Cost.** One more shard in each idempotent run without a key. It is placed by hash, so a run within one site now takes up to one wide-area round trip; a run across sites hides it.
 Until an attempt has had an unknown outcome, each one draws a new ID, so an unavailable shard costs a retry and not the run. Each repeated run leaves a counter of about 60 bytes that nothing frees.

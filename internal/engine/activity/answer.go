@@ -52,10 +52,10 @@ func (a *Activity) SetFinalAnswer(final FinalAnswer) error {
 	return nil
 }
 
-// discardChildren cancels the children of a, whose failures then do not fail it.
+// discardChildren cancels the children of a, whose failures then do not fail it. A final answer needs the lookup of an orderedAttempt.
 func (a *Activity) discardChildren(cause *txerror.Error) {
 	for _, c := range a.children {
-		if c != nil {
+		if c != nil && c != a.tree.root.getAttemptLookup() {
 			c.outcome.MarkReported()
 			c.cancelChild(cause)
 		}

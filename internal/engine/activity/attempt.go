@@ -14,6 +14,8 @@ type orderedAttempt struct {
 	shard     ident.GroupID
 	key       protocol.Key
 	procedure Procedure
+	// lookup is nil except in a first attempt whose body has started.
+	lookup *Child
 }
 
 // orderAttempt returns the body of t for attempt.
@@ -23,29 +25,41 @@ func (t *root) orderAttempt(attempt protocol.RunAttempt, procedure Procedure) Pr
 	if attempt.UnknownCount > 0 {
 		return ordered.runRepeat
 	}
-	t.hasAttemptLookup = true
+	t.firstAttempt = ordered
 	return ordered.runFirst
 }
 
-// runFirst stores nothing, and reads the counter in parallel with the procedure.
+// runFirst stores nothing, and reads the counter in parallel with the procedure. checkAttemptLookup takes the result:
+// a wait here would let the procedure's goroutines work on after its return.
 func (o *orderedAttempt) runFirst(a *Activity, arguments []byte) ([]byte, error) {
-	read := protocol.Operation{Kind: protocol.OperationGet, Key: o.key}
-	var encodedRead wire.Writer
-	protocol.PutOperation(&encodedRead, &read)
-	lookup := a.StartCall(Call{Shard: o.shard, IsOperation: true, Arguments: encodedRead.Data})
-	output, err := o.procedure(a, arguments)
-	if err != nil {
-		return nil, err
+	var read wire.Writer
+	protocol.PutOperation(&read, &protocol.Operation{Kind: protocol.OperationGet, Key: o.key})
+	a.startFuture(a.GetContext(), func(c *Child, caller callerContext) {
+		o.lookup = c
+		a.startProcedure(c, &Call{Shard: o.shard, IsOperation: true, Arguments: read.Data}, &caller)
+		c.outcome.MarkReported()
+	})
+	return o.procedure(a, arguments)
+}
+
+// getAttemptLookup returns the child of runFirst, or nil.
+func (t *root) getAttemptLookup() *Child {
+	if t == nil || t.firstAttempt == nil {
+		return nil
 	}
-	if a.hasDiscardedChildren() {
-		// The final answer has cancelled lookup, and still commits one record.
-		return output, o.checkCounter(a.Access(a.GetContext(), o.shard, read))
+	return t.firstAttempt.lookup
+}
+
+// checkAttemptLookup returns an error if t must not commit. All children have finished.
+func (t *root) checkAttemptLookup() *txerror.Error {
+	switch lookup := t.getAttemptLookup(); {
+	case lookup == nil:
+		return nil
+	case lookup.err != nil:
+		return lookup.err
+	default:
+		return txerror.Convert(t.firstAttempt.checkCounter(protocol.DecodeOperationResult(lookup.payload), nil))
 	}
-	result, err := lookup.Wait(a.GetContext())
-	if err != nil {
-		return nil, err
-	}
-	return output, o.checkCounter(protocol.DecodeOperationResult(result), nil)
 }
 
 // runRepeat locks the counter before the procedure starts, so that an earlier attempt that still runs ends first.
@@ -66,17 +80,4 @@ func (o *orderedAttempt) checkCounter(stored protocol.Value, readErr error) erro
 		return readErr
 	}
 	return txerror.New(txerror.OutcomeUnknown, "this copy of the run does not commit, because its repeat %d has committed", stored.Counter)
-}
-
-func (a *Activity) hasDiscardedChildren() bool {
-	r := a.tree.runtime
-	r.mutex.Lock()
-	defer r.unlockEngine()
-	return a.tree.root.isDiscardingWrites()
-}
-
-// isAttemptLookupRunning reports whether the first child of a is the unfinished lookup of runFirst.
-func (a *Activity) isAttemptLookupRunning() bool {
-	root := a.tree.root
-	return root != nil && a == &root.top && root.hasAttemptLookup && len(a.children) > 0 && a.children[0].isRunning()
 }

@@ -214,8 +214,9 @@ func (a *Activity) hasExemptChild() bool {
 		return c.isRunning() && c.local != nil && len(c.local.children) == 0 && !c.outcome.IsReported()
 	}
 	root := a.tree.root
+	lookup := root.getAttemptLookup()
 	return a.runningCount == protocol.MaxRunningChildren &&
-		(a.isAttemptLookupRunning() || root != nil && root.session != nil && slices.ContainsFunc(a.children, isEmptySubtransaction))
+		(lookup.isRunning() && lookup.parent == a || root != nil && root.session != nil && slices.ContainsFunc(a.children, isEmptySubtransaction))
 }
 
 // claimOperationID refuses an operation that a proxy has repeated.

@@ -46,8 +46,6 @@ type root struct {
 	hasAnnounced bool
 	// isRetry reports that the age is that of an earlier attempt.
 	isRetry bool
-	// hasAttemptLookup reports that the first child is the lookup of an orderedAttempt.
-	hasAttemptLookup bool
 	// isExtensionSuspended reports that periodTimer waits for a renewal.
 	isExtensionSuspended bool
 	// isPoll marks the snapshot of a counterPoller.
@@ -71,6 +69,8 @@ type root struct {
 	// session is nil in a one-shot transaction.
 	session  *session
 	deadline commitDeadline
+	// firstAttempt is nil unless the body is orderedAttempt.runFirst.
+	firstAttempt *orderedAttempt
 	// final is nil unless the body has called SetFinalAnswer.
 	final *FinalAnswer
 	// writers is nil except in a fresh snapshot.
@@ -179,6 +179,10 @@ func (t *root) finishPreparing() (isFinished bool) {
 	}
 	if t.commitsDespiteRequiredFailure() {
 		t.fenceTree(nesting.ErrRequiredFailed)
+		return false
+	}
+	if err := t.checkAttemptLookup(); err != nil {
+		t.fenceTree(err)
 		return false
 	}
 	if t.state == rootRunning {

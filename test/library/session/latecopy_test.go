@@ -158,6 +158,31 @@ func testLateCopyOfRun(t *testing.T) {
 	})
 }
 
+func TestIdempotentRunRefusesWaitingGoroutine(t *testing.T) {
+	virtualtest.Run(t, testIdempotentRunRefusesWaitingGoroutine)
+}
+
+// The run's counter is at a random site, so some runs wait for it for longer than the goroutine's child takes.
+func testIdempotentRunRefusesWaitingGoroutine(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{RoundTrip: 40 * time.Millisecond, FixedPlacement: true})
+	client := cluster.Dial(0)
+	for range 20 {
+		var goroutines sync.WaitGroup
+		err := fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
+			goroutines.Go(func() {
+				_ = tx.RunChild(ctx, func(context.Context, *fencetx.Tx) error {
+					time.Sleep(10 * time.Millisecond)
+					return nil
+				})
+			})
+			time.Sleep(time.Millisecond)
+			return nil
+		}, fencetx.WithIdempotent())
+		goroutines.Wait()
+		fixture.CheckError(t, err, fencetx.ErrInvalidArgument)
+	}
+}
+
 func TestLateCopyOfRepeat(t *testing.T) { virtualtest.Run(t, testLateCopyOfRepeat) }
 
 func testLateCopyOfRepeat(t *testing.T) {
