@@ -210,6 +210,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`check-archive` passed although a file was missing](bug-123-missing-archive-file.md)
 - [After a bootstrap, every group waited for every node](bug-124-new-groups-wait-for-every-node.md)
 - [A late node drew a connection from every other](bug-125-late-node-draws-connections.md)
+- [Overloaded relays collapsed](bug-126-relays-collapse-under-overload.md)
 - [A restart waited for a dead node without replicas](bug-127-restart-waits-for-dead-node.md)
 - [`status` was slow in a large cluster, and advised needless recoveries](bug-128-slow-status.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)

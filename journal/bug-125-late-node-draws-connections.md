@@ -43,6 +43,8 @@ The limit of eight was the second patch of that mechanism, so the direct path is
 | trigger | before | after |
 | --- | --- | --- |
 | One machine pauses for 4 s | 60 new connections at one node | within the bound of 23 |
+| The relays of two sites pause for 4 s | not run | 1,350 connections in all, and 1,370 afterwards |
+| One machine is dead for 8 s | not run | 33 nodes dial it; of 192 nodes 26, and 52 in a run in which its node had the connections of a relay too |
 | 30,000 bookings a second for 10 s | not run | within that bound |
 | 3,000 abandoned dials, on three nodes | 0.71 ms each, and a stall of 0.37 s | under 0.1 ms, and no stall |
 

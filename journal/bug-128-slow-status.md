@@ -27,7 +27,7 @@ A node is *late* until a serving peer has found it silent for 2.5 s, and the adv
 
 ## Measurement
 
-In virtual time, with 40 sites of 36 nodes, one site silent, one with a single node and each other without its first machine: 7 s before, and 1.6 s now. That omits the round trips and the processing.
+In virtual time, with 40 sites of 36 nodes, one site silent, one with a single node and each other without its first machine: 7 s before, and now the 1.7 s of the search at the silent site. That omits the round trips and the processing.
 
 ## Cost
 
@@ -35,7 +35,7 @@ A node of a large site is unreachable after 1 s instead of 2 s. The advice for a
 
 ## Open
 
-Only a run on many machines can show whether 1,440 answers and their handshakes fit into the remaining 0.4 s. After a forced recovery, silent removed nodes add up to 1 s.
+Only a run on many machines can show whether 1,440 answers and their handshakes fit into the remaining 0.3 s. After a forced recovery, silent removed nodes add up to 1 s.
 
 ## Tests
 

@@ -12,7 +12,7 @@ func (e *Executor) newGate() *admission.Gate {
 	env := &e.env
 	return admission.NewGate(admission.Config{NodeCount: env.Topology.CountCallerNodes(), Random: rand.New(env.Random),
 		GetLeader: env.Routes.GetLeader, GetUnsentCount: env.Routes.GetUnsentCount, SendProbe: e.sendCreditProbe,
-		IsRelayed: env.Links.IsRelayed})
+		IsRelayed: env.Links.IsRelayed, GetSite: func(node ident.NodeID) int { return env.Topology.GetNode(node).Site }})
 }
 
 func (e *Executor) sendCreditProbe(group ident.GroupID, node ident.NodeID, sequence uint32) {

@@ -51,7 +51,8 @@ type estimator struct {
 	// rate is in credits a second, and lastActiveRate its value after the last interval with an acknowledgement.
 	rate, lastActiveRate float64
 	// delay is that of each interval's fastest call, so it omits batching and short stalls.
-	delay time.Duration
+	// A window ends its burst at any delay, and otherwise treats only the excess over tolerance as congestion.
+	delay, tolerance time.Duration
 }
 
 func (e *estimator) addSample(class Class, overhead time.Duration) {
@@ -100,7 +101,7 @@ func (e *estimator) finishInterval(now time.Duration, period int64, minSampleCou
 		}
 		roundTrip = roundTrip.merge(minimum(p.getBaseline()))
 	}
-	e.delay += time.Duration(weight * float64(min(delay, maxDelay)-e.delay))
+	e.delay += time.Duration(weight * float64(min(delay, maxDelay+e.tolerance)-e.delay))
 	e.period, e.roundTrip = period, time.Duration(roundTrip)
 	e.restartInterval(now)
 }

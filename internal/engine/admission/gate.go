@@ -39,6 +39,8 @@ type Config struct {
 	GetUnsentCount func(group ident.GroupID) int
 	// IsRelayed selects the timers for node. It is nil if no node is relayed.
 	IsRelayed func(node ident.NodeID) bool
+	// GetSite returns the site of a node for which IsRelayed holds.
+	GetSite func(node ident.NodeID) int
 	// SendProbe asks the executor of group at node for an answer, which the caller passes to Acknowledge with sequence.
 	SendProbe func(group ident.GroupID, node ident.NodeID, sequence uint32)
 }
@@ -53,6 +55,10 @@ type Gate struct {
 	// windows is indexed by group ID.
 	windows []*window
 	active  container.List[*window]
+	// siteWindows is indexed by site, and nil for one without a relayed call.
+	siteWindows []*siteWindow
+	// hasRelayDelay reports an element of siteWindows whose delay exceeds noiseDelay.
+	hasRelayDelay bool
 	// hasFullWindow reports that a window has no credit for minPriority. isLimiting is its value at the last Advance.
 	hasFullWindow, isLimiting bool
 	// anyOverload covers the refusals for all resources.
@@ -95,6 +101,7 @@ func (g *Gate) activateWindow(group ident.GroupID, node ident.NodeID) *window {
 	}
 	if w.node != node {
 		w.changeNode(node)
+		w.site = g.getSiteWindow(node)
 	}
 	w.usedAt = g.now
 	if !w.link.IsLinked() {
@@ -114,8 +121,12 @@ func (g *Gate) ChargeCall(group ident.GroupID, node ident.NodeID, byteCount int)
 	if w.sent == w.acknowledged {
 		w.progressAt = g.now
 	}
-	w.sent += uint32(1 + byteCount/creditBytes)
-	g.hasFullWindow = g.hasFullWindow || w.isFull()
+	creditCount := uint32(1 + byteCount/creditBytes)
+	w.sent += creditCount
+	if w.site != nil {
+		w.site.sent += creditCount
+	}
+	g.hasFullWindow = g.hasFullWindow || w.isFull() || w.site.isLimiting() && w.site.isFull()
 	return w.sent
 }
 
@@ -136,6 +147,10 @@ func (g *Gate) Acknowledge(group ident.GroupID, sequence uint32) {
 	if count := sequence - w.acknowledged; count > 0 && count <= w.sent-w.acknowledged {
 		w.acknowledged, w.progressAt = sequence, g.now
 		w.estimator.acknowledgedCount += count
+		if w.site != nil {
+			w.site.acknowledged += min(count, w.site.sent-w.site.acknowledged)
+			w.site.estimator.acknowledgedCount += count
+		}
 	}
 }
 
@@ -143,7 +158,9 @@ func (g *Gate) Acknowledge(group ident.GroupID, sequence uint32) {
 // It ignores a negative overhead, which shows that the callee's clock has stepped or is fast.
 func (g *Gate) ObserveCall(group ident.GroupID, node ident.NodeID, class Class, overhead time.Duration) {
 	if w := g.findWindow(group); w != nil && w.node == node && overhead >= 0 {
-		w.estimator.addSample(class, overhead)
+		if w.estimator.addSample(class, overhead); w.site != nil {
+			w.site.addSample(group, class, overhead)
+		}
 	}
 }
 
@@ -170,7 +187,9 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 			w.link.Remove()
 			continue
 		}
-		w.isRelayed = g.config.IsRelayed != nil && g.config.IsRelayed(w.node)
+		if w.site = g.getSiteWindow(w.node); w.site != nil {
+			w.site.addOutstanding(w, g.now)
+		}
 		w.estimator.finishInterval(g.now, period, w.getTimers().MinSampleCount)
 		w.isScarceDraining = isDraining && w.scarceOverload.getDuration(g.now) > overloadMemory
 		w.updateLimits(g.now, g.getBurst(), isDraining && w.overload.isLasting(g.now))
@@ -178,6 +197,14 @@ func (g *Gate) updateWindows(clusterTime clock.Timestamp) {
 		if w.isProbeDue(g.now) {
 			w.probedAt = g.now
 			g.config.SendProbe(w.group, w.node, w.sent)
+		}
+	}
+	g.hasRelayDelay = false
+	for _, s := range g.siteWindows {
+		if s != nil {
+			s.update(g.now, period, g.getBurst(), isDraining)
+			g.hasRelayDelay = g.hasRelayDelay || s.estimator.delay > noiseDelay
+			g.hasFullWindow = g.hasFullWindow || s.isLimiting() && s.isFull()
 		}
 	}
 }
@@ -269,15 +296,21 @@ func (g *Gate) decideWaiter(waiter *Waiter) (refusal Refusal, isDecided bool) {
 	for index, group := range waiter.Groups {
 		w := g.activateWindow(group, g.config.GetLeader(group))
 		unsentCount := g.config.GetUnsentCount(group)
-		if w.hasCredit(waiter, unsentCount) {
+		resource := &w.overload
+		switch {
+		case !w.hasCredit(waiter, unsentCount):
+			if waiter.IsScarce {
+				resource = &w.scarceOverload
+			}
+		case w.site.isLimiting() && !w.site.hasCredit(waiter, 0):
+			if resource = &w.site.overload; waiter.IsScarce {
+				resource = &w.site.scarceOverload
+			}
+		default:
 			continue
 		}
 		// The next check then usually ends at its first group.
 		waiter.Groups[0], waiter.Groups[index] = group, waiter.Groups[0]
-		resource := &w.overload
-		if waiter.IsScarce {
-			resource = &w.scarceOverload
-		}
 		if g.now-waiter.QueuedAt <= max(resource.getTimeout(g.now, waiter.Priority), waiter.MinTimeout) {
 			return Refusal{}, false
 		}

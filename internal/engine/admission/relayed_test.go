@@ -10,6 +10,7 @@ import (
 func newRelayedGate() *testGate {
 	g := newTestGate()
 	g.config.IsRelayed = func(ident.NodeID) bool { return true }
+	g.config.GetSite = func(node ident.NodeID) int { return int(node) / 20 }
 	return g
 }
 
@@ -45,5 +46,31 @@ func TestRelayedDelayOmitsBatchingOfSparseCalls(t *testing.T) {
 	idle, queued := runCalls(50*time.Millisecond), runCalls(350*time.Millisecond)
 	if idle != 0 || queued < congestedDelay/2 {
 		t.Errorf("the delay is %s without a queue and %s with one of 300 ms", idle, queued)
+	}
+}
+
+// Groups 1 to 19 are at one site, and groups from 20 at another.
+func TestSiteWindowRefusesOnlyIfSeveralGroupsAreLate(t *testing.T) {
+	for lateCount, expectedRefusals := range map[ident.GroupID]int{1: 0, 10: 1} {
+		g := newRelayedGate()
+		for _, overhead := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond} {
+			for range 10 {
+				for index := range ident.GroupID(10) {
+					group := 1 + index%lateCount
+					g.Acknowledge(group, g.ChargeCall(group, ident.NodeID(group), 0))
+					g.ObserveCall(group, ident.NodeID(group), Class{}, overhead)
+				}
+				g.runFor(estimateInterval, false)
+			}
+		}
+		for group := range lateCount {
+			g.ChargeCall(group+1, ident.NodeID(group+1), 100*creditBytes)
+		}
+		g.EnqueueCalls(&Waiter{Groups: []ident.GroupID{19}, Priority: 1})
+		g.EnqueueCalls(&Waiter{Groups: []ident.GroupID{20}, Priority: 1})
+		if g.runFor(burstTimeout+estimateInterval, false); len(g.refusals) != expectedRefusals || len(g.admitted) != 2-expectedRefusals {
+			t.Errorf("with %d late groups, %d calls to idle groups were admitted and %d refused, expected %d refusals",
+				lateCount, len(g.admitted), len(g.refusals), expectedRefusals)
+		}
 	}
 }

@@ -52,10 +52,11 @@ type window struct {
 	overload, scarceOverload overload
 	// isScarceDraining reports that the queue empties by holding back only those waiters.
 	isScarceDraining bool
-	isRelayed        bool
+	// site is nil unless node is relayed.
+	site *siteWindow
 }
 
-func (w *window) getTimers() *pairtimer.Timers { return pairtimer.GetTimers(w.isRelayed) }
+func (w *window) getTimers() *pairtimer.Timers { return pairtimer.GetTimers(w.site != nil) }
 
 // changeNode forgets the calls and the path to the former leader. It keeps the rate, so that a handover delays no call.
 func (w *window) changeNode(node ident.NodeID) {
@@ -90,7 +91,7 @@ func (w *window) getSilence(now time.Duration) time.Duration {
 }
 
 func (w *window) getDelay(now time.Duration) time.Duration {
-	return max(w.estimator.delay, min(w.getSilence(now)-w.getTimers().MaxJitter, maxDelay))
+	return max(w.estimator.delay-w.estimator.tolerance, 0, min(w.getSilence(now)-w.getTimers().MaxJitter, maxDelay))
 }
 
 // getFraction returns the position of value between lowest and highest, from 0 to 1.
@@ -103,10 +104,10 @@ func getFraction[T time.Duration | float32](value, lowest, highest T) float64 {
 func (w *window) updateLimits(now time.Duration, burst float64, isDraining bool) {
 	rate, roundTrip, delay := w.estimator.rate, w.estimator.roundTrip, w.getDelay(now)
 	idleness := 1 - getFraction(delay, noiseDelay, congestedDelay)
-	w.burstCut = max(w.burstCut-float64(tickInterval)/float64(burstRecovery), getFraction(delay, noiseDelay, congestedDelay/3))
+	w.burstCut = max(w.burstCut-float64(tickInterval)/float64(burstRecovery), getFraction(max(delay, w.estimator.delay), noiseDelay, congestedDelay/3))
 	headroom := max(burst*math.Pow(1-w.burstCut, 4), idleness*(rate*headroomDelay.Seconds()+minHeadroom))
 	rate *= 1 - getFraction(delay, congestedDelay, maxDelay)
-	w.baseLimit = rate*(roundTrip+targetDelay).Seconds() + minCredits + headroom
+	w.baseLimit = rate*(roundTrip+w.estimator.tolerance+targetDelay).Seconds() + minCredits + headroom
 	w.limitSlope = rate*priorityDelay.Seconds() + minCredits
 	if isDraining {
 		w.baseLimit = rate*roundTrip.Seconds() - w.limitSlope

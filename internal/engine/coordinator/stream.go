@@ -27,8 +27,8 @@ type stream struct {
 	promptTicker timer.Ticker
 	releases     []uint64
 	cohort       cohort
-	// usedAt is the local time of the last sendOutcomes.
-	usedAt time.Duration
+	// usedAt is the local time of the last sendOutcomes, and closedAt that of the last Outcomes from sendClosedTimestamps.
+	usedAt, closedAt time.Duration
 	// isRepairing reports that the next message answers an inquiry or prompts the shard, so hop batches may have failed.
 	isRepairing                         bool
 	dirtyLink, unclosedLink, recentLink container.Link[*stream]
@@ -99,7 +99,8 @@ func (l *Leader) sendClosedTimestamps() {
 		switch {
 		case now-s.usedAt > closingPeriod:
 			s.recentLink.Remove()
-		case !s.dirtyLink.IsLinked():
+		case !s.dirtyLink.IsLinked() && now-max(s.usedAt, s.closedAt) >= l.env.Gate.GetPeriodicInterval(l.env.Routes.GetLeader(s.shard)):
+			s.closedAt = now
 			closing := l.replica.buildOutcomes(s.shard, s.sentThrough)
 			closing.Batching = protocol.BatchingOnly
 			l.env.SendToLeader(s.shard, closing)

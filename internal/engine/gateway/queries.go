@@ -41,8 +41,8 @@ type queryTarget struct {
 	coordinator              ident.GroupID
 	sentRound, answeredRound uint64
 	// requiredRound is the last round of a snapshot that needs the coordinator's answer.
-	requiredRound         uint64
-	namedUntil, requeryAt time.Duration
+	requiredRound                 uint64
+	namedUntil, requeryAt, sentAt time.Duration
 	// waiting has the snapshots that this coordinator's next answer resumes.
 	waiting container.List[*freshSnapshot]
 	link    container.Link[*queryTarget]
@@ -136,14 +136,14 @@ func (q *commitQueries) requireAnswer(target *queryTarget, round *queryRound) {
 // completeRound queries the coordinators that a round which was sent has omitted.
 func (q *commitQueries) completeRound(round *queryRound) {
 	for _, target := range q.targetList {
-		if target.sentRound < round.number {
+		if target.sentRound < round.number && !q.isThrottled(target, q.env.Clock.GetElapsed()) {
 			q.sendQuery(target, false)
 		}
 	}
 }
 
 func (q *commitQueries) sendQuery(target *queryTarget, isRequired bool) {
-	target.sentRound = q.sentRound
+	target.sentRound, target.sentAt = q.sentRound, q.env.Clock.GetElapsed()
 	q.message = protocol.LastCommitQuery{Coordinator: target.coordinator, Round: q.sentRound, IsRequired: isRequired}
 	q.env.SendToLeader(target.coordinator, &q.message)
 }
@@ -168,6 +168,7 @@ func (q *commitQueries) sendDueQueries() {
 		switch required := target.requiredRound; {
 		case required <= target.answeredRound || q.rounds.GetLength() == 0 || required < q.getFirstRound().number:
 			target.link.Remove()
+		case q.isThrottled(target, now):
 		case required <= q.sentRound && target.sentRound < required:
 			q.postponeRequery(target)
 			q.sendQuery(target, true)
@@ -180,7 +181,14 @@ func (q *commitQueries) sendDueQueries() {
 }
 
 func (q *commitQueries) postponeRequery(target *queryTarget) {
-	target.requeryAt = q.env.Clock.GetElapsed() + q.env.GetLeaderTimers(target.coordinator).RequeryInterval
+	leader := q.env.Routes.GetLeader(target.coordinator)
+	target.requeryAt = q.env.Clock.GetElapsed() + q.env.GetPairTimers(leader).RequeryInterval + 2*q.env.Gate.GetRelayDelay(leader)
+}
+
+// isThrottled reports that the relays to the coordinator are overloaded, and that its next query is not due. That one also
+// answers the rounds before it.
+func (q *commitQueries) isThrottled(target *queryTarget, now time.Duration) bool {
+	return now-target.sentAt < q.env.Gate.GetPeriodicInterval(q.env.Routes.GetLeader(target.coordinator))
 }
 
 func (q *commitQueries) sendRound(now time.Duration) {
@@ -188,7 +196,7 @@ func (q *commitQueries) sendRound(now time.Duration) {
 	q.sentRound++
 	q.interval = 0
 	for _, target := range q.targetList {
-		if len(q.targetList) <= maxBroadcastCount || now < target.namedUntil {
+		if (len(q.targetList) <= maxBroadcastCount || now < target.namedUntil) && !q.isThrottled(target, now) {
 			q.sendQuery(target, false)
 			q.interval += querySpacing
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/admission"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
@@ -108,6 +109,7 @@ func NewClusterNode(cluster *topology.Topology, self ident.NodeID, incarnation l
 	}
 	n.LinkSet = link.NewSet(config)
 	n.Routes = route.NewTable(n.Topology, n.Links, n.Clock)
+	n.Gate = admission.NewGate(admission.Config{NodeCount: 1})
 	n.Propose = func(_ ident.GroupID, data []byte) { n.Proposals = append(n.Proposals, data) }
 	n.Fail = func(err error) { n.Err = err }
 	return n
