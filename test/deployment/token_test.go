@@ -11,6 +11,7 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 	"github.com/galloway-freight/fencetx/test/processtest"
 )
@@ -33,6 +34,14 @@ func (d *deployment) runAs(name string, index, expectedCode int, arguments ...st
 // checkAudit requires a line of `audit` at the node index that has all fragments.
 func (d *deployment) checkAudit(index int, fragments ...string) {
 	d.t.Helper()
+	if err := d.findAuditEntry(index, fragments...); err != nil {
+		d.t.Error(err)
+	}
+}
+
+// findAuditEntry returns an error unless a line of `audit` at the node index has all fragments.
+func (d *deployment) findAuditEntry(index int, fragments ...string) error {
+	d.t.Helper()
 	output := d.runAs("operator", index, 0, "audit", "--since", "1h")
 	for line := range strings.Lines(output) {
 		hasAll := true
@@ -40,10 +49,10 @@ func (d *deployment) checkAudit(index int, fragments ...string) {
 			hasAll = hasAll && strings.Contains(line, fragment)
 		}
 		if hasAll {
-			return
+			return nil
 		}
 	}
-	d.t.Errorf("no entry has %q:\n%s", fragments, output)
+	return fmt.Errorf("no entry has %q:\n%s", fragments, output)
 }
 
 func TestClusterTokenIsIssuedAndRevoked(t *testing.T) {
@@ -122,6 +131,7 @@ func checkPartner(d *deployment) {
 	d.checkAudit(0, "carrier-b", "freight.book", "payment")
 	d.checkAudit(0, "carrier-b", "freight.quote")
 	d.checkAudit(0, "carrier-b", "contract", "another account")
+	knownbug.ExpectFailure(d.t, "audit-refusal-lacks-address", d.findAuditEntry(0, "carrier-b", "freight.book", "payment", "127.0.0.1"))
 }
 
 func checkAllowList(d *deployment) {

@@ -1,11 +1,13 @@
 package hazards
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
@@ -82,4 +84,21 @@ func TestAsymmetricRouteDelaysRelease(t *testing.T) {
 		}
 		s.restoreLinks()
 	}
+}
+
+// The client vanishes, and its coordinator's leader is cut off just before the abort.
+func TestSmallSkewBoundLimitsCleanup(t *testing.T) {
+	const skewBound, cutDelay = 250 * time.Millisecond, 2800 * time.Millisecond
+	s := newScenario(t, withFixedPlacement, func(config *harness.Config) { config.Settings.SkewBound = skewBound })
+	s.executeRequest(nodeA, newRenewal(s.openRenewedHold()))
+	renewedAt := s.cluster.GetTime()
+	s.runFor(cutDelay)
+	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP, nodeQ)
+	s.runFor(deadline + skewBound - cutDelay)
+	var violation error
+	if err := s.tryWriter(0, 1, x).Err; err != nil {
+		violation = fmt.Errorf("x is not writable %s after the last renewal: %w", deadline+skewBound, err)
+	}
+	s.requireReleasedWithin(renewedAt+cleanupBound-s.cluster.GetTime(), x)
+	knownbug.ExpectFailure(t, "small-skew-bound-delays-cleanup", violation)
 }

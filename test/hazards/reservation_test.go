@@ -2,11 +2,13 @@ package hazards
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -255,4 +257,57 @@ func TestCheckpointOmitsReservation(t *testing.T) {
 	s.electSuccessor()
 	s.restoreLinks()
 	s.requireHoldCommits(handle)
+}
+
+// tryCommitAfterCut restores the links, and returns the error of a commit of handle once A can have resumed its term.
+func (s *scenario) tryCommitAfterCut(handle protocol.Handle) error {
+	s.t.Helper()
+	s.restoreLinks()
+	s.runFor(cohortPeriod)
+	if err := s.waitForResponse(s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})).Err; err != nil {
+		return err
+	}
+	return nil
+}
+
+func TestRenewedHoldSurvivesConnectionReset(t *testing.T) {
+	for _, resetsConnection := range []bool{false, true} {
+		t.Run(strconv.FormatBool(resetsConnection), func(t *testing.T) {
+			s := newScenario(t, withFixedPlacement)
+			handle := s.openRenewedHold()
+			s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ)
+			s.electSuccessor()
+			if resetsConnection {
+				s.cluster.GetLink(nodeA, nodeP).Reset()
+			}
+			s.runFor(deliveryDelay)
+			if err := s.tryCommitAfterCut(handle); resetsConnection {
+				knownbug.ExpectFailure(t, "election-aborts-renewed-holds", err)
+			} else if err != nil {
+				t.Errorf("the commit after a cut without a reset failed: %v", err)
+			}
+		})
+	}
+}
+
+func TestSessionRenewedByOperationsSurvivesElection(t *testing.T) {
+	for _, sendsRenewal := range []bool{false, true} {
+		t.Run(strconv.FormatBool(sendsRenewal), func(t *testing.T) {
+			s := newScenario(t, withFixedPlacement)
+			handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+			for range deadline/cohortPeriod + 2 {
+				s.runFor(cohortPeriod)
+				s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newPut(7)})
+			}
+			if sendsRenewal {
+				s.executeRequest(nodeA, newRenewal(handle))
+			}
+			s.electSuccessor()
+			if err := s.tryCommitAfterCut(handle); !sendsRenewal {
+				knownbug.ExpectFailure(t, "election-aborts-renewed-holds", err)
+			} else if err != nil {
+				t.Errorf("the commit after a Renew failed: %v", err)
+			}
+		})
+	}
 }

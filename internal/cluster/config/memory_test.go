@@ -1,6 +1,11 @@
 package config
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
+)
 
 func TestDefaultSizesFollowTheMemoryLimit(t *testing.T) {
 	for _, test := range []struct {
@@ -20,4 +25,15 @@ func TestDefaultSizesFollowTheMemoryLimit(t *testing.T) {
 			t.Errorf("cache-bytes = %d, max-pending-bytes = %d for %+v", tuning.CacheBytes, tuning.MaxPendingBytes, test)
 		}
 	}
+}
+
+func TestCachesOfManyShardsFitTheMemoryLimit(t *testing.T) {
+	const limitBytes, replicaCount = 256 << 20, 3 * 64
+	var tuning Tuning
+	tuning.fitMemory(limitBytes, replicaCount)
+	var violation error
+	if totalBytes := replicaCount * tuning.CacheBytes; totalBytes > limitBytes/2 {
+		violation = fmt.Errorf("the caches of %d replicas may take %d bytes, expected at most half of %d", replicaCount, totalBytes, limitBytes)
+	}
+	knownbug.ExpectFailure(t, "idle-node-stays-overloaded", violation)
 }

@@ -1,10 +1,12 @@
 package health
 
 import (
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
@@ -77,4 +79,17 @@ func TestCatchUpAddsNoLateness(t *testing.T) {
 	if runWindows(m, usual, 12*time.Millisecond, time.Minute); m.report.IsLate {
 		t.Errorf("after a catch-up the report is %+v", m.report)
 	}
+}
+
+func TestLatenessEndsDuringLongCatchUp(t *testing.T) {
+	m, usual := newTestMonitor(), Report{Lateness: time.Millisecond}
+	if runWindows(m, usual, 12*time.Millisecond, time.Minute); !m.report.IsLate {
+		t.Fatalf("before the catch-up the report is %+v, expected a late node", m.report)
+	}
+	m.config.IsSendingCatchUp = func() bool { return true }
+	var violation error
+	if runWindows(m, usual, usual.Lateness, 10*time.Minute); m.report.IsLate {
+		violation = fmt.Errorf("the node has the lateness %s after 10 minutes with a delay of %s", m.report.Lateness, usual.Lateness)
+	}
+	knownbug.ExpectFailure(t, "catch-up-freezes-lateness", violation)
 }

@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -206,4 +208,32 @@ func TestBacklogMovesShard(t *testing.T) {
 	s.leader = 2
 	s.requireLeader(backlogTime-time.Second, 2, 0)
 	s.requireLeader(2*time.Second, 3, 1)
+}
+
+func TestLateNodeMovesOnlyShardsThatItsFollowerCanServe(t *testing.T) {
+	const shardCount, utilization = 8, 0.6
+	s := newTestShard(t, 10*time.Millisecond)
+	s.setLateness(15, 3, 3)
+	for _, node := range s.group.Replicas {
+		s.reports[node].ShardUtilization, s.reports[node].ShardCallRate = utilization, 10_000
+	}
+	var shards []*topology.Group
+	for id := range ident.GroupID(shardCount) {
+		shards = append(shards, &topology.Group{ID: id + 1, Replicas: s.group.Replicas})
+	}
+	var moves []Move
+	for ; len(moves) == 0; s.now += planInterval {
+		if s.now > time.Minute {
+			t.Fatal("the late node has moved no shard")
+		}
+		moves = s.planners[1].PlanMoves(s.now, s.layout, shards)
+	}
+	var violation error
+	for _, move := range moves {
+		target := &s.reports[move.Successor]
+		if target.ShardUtilization += utilization / shardCount; target.ShardUtilization > maxUtilization {
+			violation = fmt.Errorf("%d moves raise the utilization of node %d to %.2f, above %.2f", len(moves), move.Successor, target.ShardUtilization, maxUtilization)
+		}
+	}
+	knownbug.ExpectFailure(t, "late-node-overloads-follower", violation)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
@@ -95,4 +96,31 @@ func TestStaleReferenceToEvictedRecordViolatesInvariant(t *testing.T) {
 		}
 	}()
 	r.leader.versions.readVersion(stale, r.node.Clock.GetNow(), nil)
+}
+
+// Like a burst of locks, the loads exceed CacheBytes, because no eviction runs between them.
+func TestCacheReleasesMemoryAfterBurst(t *testing.T) {
+	const maxBytes, burstRecordCount = recordsPerSlab * recordOverheadBytes, 40 * recordsPerSlab
+	r := newTestReplica(t, nil)
+	r.store.checkpointed, r.node.Settings.CacheBytes = counterRecords{}, maxBytes
+	r.BecomeLeader(1)
+	for number := range burstRecordCount {
+		r.leader.loadRecord(protocol.Key{Name: fmt.Sprint("k/", number)})
+	}
+	r.leader.table.SetMemoryPressure(protocol.MemoryHigh, 0)
+	for range 100 {
+		r.leader.evictRecords()
+	}
+	c, slotCount := &r.leader.cache, 0
+	if c.byteCount > maxBytes {
+		t.Fatalf("the records have %d bytes after the eviction, expected at most %d", c.byteCount, maxBytes)
+	}
+	for _, slab := range c.slabs {
+		slotCount += len(slab)
+	}
+	var violation error
+	if slotCount > burstRecordCount/4 {
+		violation = fmt.Errorf("the cache retains %d slots, although CacheBytes admits %d records", slotCount, recordsPerSlab)
+	}
+	knownbug.ExpectFailure(t, "idle-node-stays-overloaded", violation)
 }

@@ -48,6 +48,8 @@ type Config struct {
 	DrawExecutorCount func(*rand.Rand) int
 	// TaskLatency is the maximum delay before a runnable task or node loop runs.
 	TaskLatency time.Duration
+	// GetMemoryPressure is that of engine.Config. It may be nil.
+	GetMemoryPressure func() protocol.MemoryPressure
 	// OnCommit is the engines' engine.Config.OnCommit. It may be nil.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 	// OnSend, if not nil, receives each frame that a node writes to a connection. It must not keep frame.

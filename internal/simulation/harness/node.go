@@ -139,6 +139,7 @@ func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bo
 		OnCommit: c.config.OnCommit, Logger: n.newLogger(), PrecedesGroup: bootstrapProcess.PrecedesGroup,
 	}
 	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
+	config.GetMemoryPressure = c.config.GetMemoryPressure
 	config.Disconnect, config.OnRelayPlan = p.closeConnection, p.recordRelayPlan
 	n.knownNodeCount, config.HasAllIntroductions = len(n.topology.Nodes), p.hasAllIntroductions
 	for index := range config.Seed {
