@@ -62,7 +62,7 @@ func (s *Server) readNodeStatus() *adminv1.NodeStatus {
 		PassCount: uint64(status.Integrity.ScrubPassCount), Progress: status.Integrity.ScrubProgress,
 		DamagedFileCount: uint64(status.Integrity.DamagedFileCount),
 	}
-	if cause := status.Health.SlowCause; cause != health.CauseNone {
+	if cause := getReportedCause(&status.Health); cause != health.CauseNone {
 		result.SlowCause, result.SlowDelay = cause.String(), durationpb.New(status.Health.Delays[cause])
 	}
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
@@ -77,6 +77,17 @@ func (s *Server) readNodeStatus() *adminv1.NodeStatus {
 	s.addCertificates(result)
 	s.addBalancingStatus(result)
 	return result
+}
+
+// stalledSyncDuration is the duration from which a sync of the log is a fault, whatever the neighbours measure.
+const stalledSyncDuration = 5 * time.Second
+
+// getReportedCause extends Report.SlowCause, which is relative to the neighbours, to disks that stall together.
+func getReportedCause(report *health.Report) health.Cause {
+	if report.Delays[health.CauseDisk] >= stalledSyncDuration {
+		return health.CauseDisk
+	}
+	return report.SlowCause
 }
 
 func (s *Server) addCertificates(status *adminv1.NodeStatus) {
