@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/bench/measure"
+	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 )
 
 func TestOutageVerdictCoversFailuresLatencyAndLag(t *testing.T) {
@@ -31,6 +32,16 @@ func TestOutageVerdictCoversFailuresLatencyAndLag(t *testing.T) {
 		result.finishCriteria()
 		if d := result.Details; d.MeetsRequired != test.meetsRequired || d.MeetsGoal != test.meetsGoal {
 			t.Errorf("%s: criteria = %+v, expected the required column %t and the goal column %t", name, d.Criteria, test.meetsRequired, test.meetsGoal)
+		}
+	}
+}
+
+func TestCleanupTargetsAreMetOnlyWithOrphans(t *testing.T) {
+	for _, hasOrphans := range []bool{false, true} {
+		details := scenarioDetails{Fault: faultKill, Cleanup: &testbed.Cleanup{LastLockRelease: new(0.1), LastActivityStop: new(0.1)}}
+		details.addCleanupCriteria(hasOrphans, goalCleanupTime)
+		if len(details.Criteria) != 3 || slices.ContainsFunc(details.Criteria, func(c criterion) bool { return c.IsMet != hasOrphans }) {
+			t.Errorf("criteria = %+v, expected three with IsMet %t", details.Criteria, hasOrphans)
 		}
 	}
 }

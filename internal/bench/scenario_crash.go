@@ -162,13 +162,23 @@ func (c *crash) evaluateCleanup(timelines measure.Timelines, goalTime time.Durat
 	if c.orphans == orphansRunning {
 		unit, actual = "remote activities", details.AtFault.Activities-details.AtFault.Roots
 	}
+	hasOrphans := float64(actual) >= minOpenRatio*float64(expected)
 	details.addCriterion(columnRequired, fmt.Sprintf("%d open bookings with %d %s at the fault", holders.Count, expected, unit),
-		float64(details.OpenHolderCount) >= minOpenRatio*float64(holders.Count) && float64(actual) >= minOpenRatio*float64(expected),
+		float64(details.OpenHolderCount) >= minOpenRatio*float64(holders.Count) && hasOrphans,
 		"%d with %d", details.OpenHolderCount, actual)
-	details.addTimeCriterion(columnRequired, "last lock free", details.Cleanup.LastLockRelease, requiredCleanupTime)
-	details.addTimeCriterion(columnRequired, "last activity stopped", details.Cleanup.LastActivityStop, requiredCleanupTime)
-	if c.fault == faultKill {
-		details.addTimeCriterion(columnGoal, "last lock free", details.Cleanup.LastLockRelease, goalTime)
+	details.addCleanupCriteria(hasOrphans, goalTime)
+}
+
+// addCleanupCriteria counts the times as not observed unless the failed coordinators had the orphans.
+func (d *scenarioDetails) addCleanupCriteria(hasOrphans bool, goalTime time.Duration) {
+	var lockRelease, activityStop *float64
+	if hasOrphans {
+		lockRelease, activityStop = d.Cleanup.LastLockRelease, d.Cleanup.LastActivityStop
+	}
+	d.addTimeCriterion(columnRequired, "last lock free", lockRelease, requiredCleanupTime)
+	d.addTimeCriterion(columnRequired, "last activity stopped", activityStop, requiredCleanupTime)
+	if d.Fault == faultKill {
+		d.addTimeCriterion(columnGoal, "last lock free", lockRelease, goalTime)
 	}
 }
 
