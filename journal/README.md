@@ -216,6 +216,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
+- [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
@@ -231,8 +232,10 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An orphan's required operation aborted its owner, and an unsent `Commit` ended a renewal](bug-152-orphan-aborts-owner.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
+- [`status` was healthy while no disk wrote](bug-156-status-hides-stalled-disks.md)
 - [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)
 - [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
+- [A benchmark met its cleanup target without any orphan](bug-160-cleanup-without-orphans.md)
 - [`identity.json.tmp` alone makes a node delete its log and store](bug-17-pending-identity-deletes-data.md)
 - [A stale mirror replaces the intact manifest](bug-18-stale-mirror-replaces-manifest.md)
 - [A late first attempt of a retried `Put` overwrote later writes](bug-19-late-attempt-of-a-retried-write.md)

@@ -12,12 +12,13 @@ import (
 // causeOverload is health.CauseOverload. An operator's client does not link that package.
 const causeOverload = "overload"
 
-// isDegraded reports a fault of the node's machine or links. An overload is no fault.
+// isDegraded reports a fault of the node's machine, links or clients file. An overload is no fault.
 func isDegraded(node *adminv1.NodeStatus) bool {
-	return node.SlowCause != "" && node.SlowCause != causeOverload || len(node.DetouredPeers)+len(node.SilentPeers) > 0
+	return node.SlowCause != "" && node.SlowCause != causeOverload || len(node.DetouredPeers)+len(node.SilentPeers) > 0 ||
+		node.ClientsFileError != ""
 }
 
-// ListDegradations describes why work avoids the node or one of its links.
+// ListDegradations describes why work avoids the node or one of its links, and an invalid clients file.
 func ListDegradations(node *adminv1.NodeStatus) (descriptions []string) {
 	if node.SlowCause != "" {
 		delay := node.SlowDelay.AsDuration().Round(time.Millisecond)
@@ -28,6 +29,9 @@ func ListDegradations(node *adminv1.NodeStatus) (descriptions []string) {
 	}
 	if len(node.SilentPeers) > 0 {
 		descriptions = append(descriptions, "cut off from "+strings.Join(node.SilentPeers, ", "))
+	}
+	if node.ClientsFileError != "" {
+		descriptions = append(descriptions, "the clients file is invalid, so its earlier tokens stay in effect: "+node.ClientsFileError)
 	}
 	return descriptions
 }

@@ -68,6 +68,11 @@ func (s *Server) readNodeStatus() *adminv1.NodeStatus {
 	result.DetouredPeers = layout.GetNodeNames(status.DetouredPeers)
 	result.SilentPeers = layout.GetNodeNames(status.SilentPeers)
 	result.Directory = s.getDirectoryStatus()
+	if s.authenticator != nil {
+		if err := s.authenticator.GetFileError(); err != nil {
+			result.ClientsFileError = err.Error()
+		}
+	}
 	replicastatus.AddReplicas(result, &status)
 	result.InjectedFaults = s.listInjectedFaults()
 	result.UnknownPeerId, result.ForeignNodeId = uint32(s.transport.GetUnknownPeer()), uint32(status.ForeignNode)

@@ -199,6 +199,7 @@ func checkRevocation(d *deployment) {
 		return nil
 	})
 	checkResponse(d.t, http.StatusOK, revokedHTTP, d.getURL(0)+freightPath+"Quote", "{}")
+	processtest.CheckContains(d.t, d.runAsOperator(1, "status", "--check"), "the clients file is invalid")
 
 	d.changeClients("revoke", "temporary")
 	processtest.WaitUntil(d.t, func() error {

@@ -681,6 +681,8 @@ type NodeStatus struct {
 	Certificates   []*CertificateStatus `protobuf:"bytes,44,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// Empty unless a certificate in use has expired, or the files have changed and are invalid.
 	CertificateError string `protobuf:"bytes,45,opt,name=certificate_error,json=certificateError,proto3" json:"certificate_error,omitempty"`
+	// Empty unless the clients file is invalid, so that its earlier tokens stay in effect.
+	ClientsFileError string `protobuf:"bytes,46,opt,name=clients_file_error,json=clientsFileError,proto3" json:"clients_file_error,omitempty"`
 	// The instance of the cluster that the data directory belongs to; empty until a new directory has joined one.
 	Instance string `protobuf:"bytes,60,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The nodes that a node without an instance has not heard.
@@ -930,6 +932,13 @@ func (x *NodeStatus) GetCertificates() []*CertificateStatus {
 func (x *NodeStatus) GetCertificateError() string {
 	if x != nil {
 		return x.CertificateError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetClientsFileError() string {
+	if x != nil {
+		return x.ClientsFileError
 	}
 	return ""
 }
@@ -3032,7 +3041,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\x88\x0f\n" +
+	"waitingFor\"\xb6\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3069,7 +3078,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\arelease\x18( \x01(\tR\arelease\x12'\n" +
 	"\x0fcluster_version\x18+ \x01(\rR\x0eclusterVersion\x12G\n" +
 	"\fcertificates\x18, \x03(\v2#.fencetx.admin.v1.CertificateStatusR\fcertificates\x12+\n" +
-	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12\x1a\n" +
+	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12,\n" +
+	"\x12clients_file_error\x18. \x01(\tR\x10clientsFileError\x12\x1a\n" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +

@@ -30,6 +30,7 @@ type Authenticator struct {
 	path                        string
 	reportRefusal               protocol.RefusalReporter
 	fileCallers, clusterCallers atomic.Pointer[callerMap]
+	fileError                   atomic.Pointer[error]
 }
 
 // NewAuthenticator reads the clients file at path. reportRefusal may be nil.
@@ -65,8 +66,12 @@ func (a *Authenticator) WatchFile(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
+// GetFileError returns the result of the last attempt to load the clients file.
+func (a *Authenticator) GetFileError() error { return *a.fileError.Load() }
+
 func (a *Authenticator) reloadClients() (isChanged bool, err error) {
 	list, err := LoadClientList(a.path)
+	a.fileError.Store(&err)
 	if err != nil {
 		return false, err
 	}
