@@ -324,6 +324,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
 - [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
+- [A gap ended below the commits that it had lost](bug-gap-ends-below-lost-commits.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)

@@ -89,10 +89,10 @@ func (o *coordinatorState) beginGapCheck() {
 	}
 	own := planned[replica.group].FillUnknown(l.getDescriptor().MinTerm, len(l.env.Topology.Groups))
 	if causes, from := own.FindGap(replica.gaps.GetLastShardTerm(), replica.group); causes != 0 {
-		o.logOpenGap(causes, from)
+		o.logPlannedGap(causes, from)
 	}
 	if causes, from := planned[o.coordinator].FindGap(o.lastCheck.CoordinatorTerm, replica.group); causes != 0 {
-		o.logOpenGap(gap.AcceptedLoss, from)
+		o.logPlannedGap(gap.AcceptedLoss, from)
 	}
 }
 
@@ -112,7 +112,7 @@ func (o *coordinatorState) detectGaps(message *protocol.Outcomes) {
 	}
 	from := o.findLostDecisions(message.Losses)
 	if from != clock.Never && !o.leader.env.PlannedLosses[o.coordinator].IsComplete(lossTerm) && o.hasEarlierData(message.Term) {
-		o.logOpenGap(gap.AcceptedLoss, from)
+		o.logPlannedGap(gap.AcceptedLoss, from)
 	}
 	if o.check.received > from {
 		o.logGap(gap.LostDecisions, from, o.check.received)
@@ -197,6 +197,11 @@ func (o *coordinatorState) logAbortedIntents(term uint32) {
 	for _, t := range aborted {
 		protocol.PutTransactionID(o.leader.beginGapRecord(recordGapIntent), t.ID)
 	}
+}
+
+// logPlannedGap logs a gap without an end. If the remaining disks are old, every clock can be below the lost commits.
+func (o *coordinatorState) logPlannedGap(causes gap.Causes, from clock.Timestamp) {
+	o.logGap(causes, from, clock.Never)
 }
 
 // logOpenGap logs a gap that ends at the present.

@@ -130,6 +130,15 @@ func TestDamagedCheckpointMakesGapOfAllCommits(t *testing.T) {
 	r.requireLostRecords(1)
 }
 
+func TestGapEndsBelowLostCommit(t *testing.T) {
+	r, timestamp := commitWrite(t)
+	r.recoverGroup(r.group, gap.AcceptedLoss)
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: 2, IsFromLeader: true})
+	if g, lost := r.gaps.GetGap(testID.Coordinator), timestamp.Add(time.Hour); !g.Contains(testID.Coordinator, lost) {
+		t.Fatalf("the gap is %+v, expected one around %d", g, lost)
+	}
+}
+
 // The leader's node has joined after the plan. It must report the loss once, and not again for a later coordinator.
 func TestLeaderWithoutPlanOmitsGap(t *testing.T) {
 	r, timestamp := commitWrite(t)

@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
 // ConvertGaps returns the gaps of report, whose shard is in layout.
@@ -49,6 +50,10 @@ func describeGaps(shard string, gaps []gap.Gap) string {
 	for _, g := range gaps {
 		from, to, intentCount = min(from, g.From), max(to, g.To), intentCount+g.IntentCount
 	}
-	return fmt.Sprintf("%s may have partial transactions with commit timestamps from %d to %d (gaps: %d, aborted intents: %d); "+
-		"save them with `fencetx export-gaps`, then run `fencetx discard --gaps`", shard, from, to, len(gaps), intentCount)
+	end := "on"
+	if to != clock.Never {
+		end = fmt.Sprint("to ", int64(to))
+	}
+	return fmt.Sprintf("%s may have partial transactions with commit timestamps from %d %s (gaps: %d, aborted intents: %d); "+
+		"save them with `fencetx export-gaps`, then run `fencetx discard --gaps`", shard, from, end, len(gaps), intentCount)
 }
