@@ -15,6 +15,9 @@ every choice of single members. A search that ends at its bound of 1,024 forms g
 | Search for every record (not built) | A reused key with more than 10 such zeros would never get its definite error. |
 | **A bit in new records, and a search for the others** | Chosen. |
 
+A later check found two more cases, which are now removed too: the `null` of a nil `json.RawMessage`, and an empty list or map of a type with `UnmarshalJSON`.
+With `omitempty` or `omitzero` that `null` stays, because it then differs from an omitted member, as in a patch.
+
 **Cost.** The third-highest bit of a record's time, within cluster version 9. Only a mismatch with an old record searches.
 
 **Tests.** `TestHashIgnoresEncodedZeros` and `TestNewRecordNeedsNoSearchForZeros`.

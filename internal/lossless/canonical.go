@@ -144,7 +144,7 @@ func (s zeroRemover) removeZeroFields(object map[string]any, info *typeInfo) {
 		}
 		text := getZeroText(member, memberType)
 		wasKept := s.keepsEmpty() && field != nil && isEmptyTree(member, memberType)
-		if text == nil && field != nil && isEncodedZero(member, memberType, field.isQuoted()) {
+		if text == nil && field != nil && (isEncodedZero(member, memberType, field.isQuoted()) || member == nil && field.hasNullAsZero()) {
 			text, wasKept = encodeTree(member), s.keepsMember != nil
 		}
 		if text == nil && s.keepsEmpty() {
@@ -221,12 +221,26 @@ func isEncodedZero(member any, memberType reflect.Type, isQuoted bool) bool {
 		return false
 	}
 	decoded := reflect.New(memberType)
-	return json.Unmarshal(text, decoded.Interface()) == nil && decoded.Elem().IsZero()
+	if json.Unmarshal(text, decoded.Interface()) != nil {
+		return false
+	}
+	// A method may decode a text with content to no element.
+	kind := memberType.Kind()
+	return decoded.Elem().IsZero() || (kind == reflect.Slice || kind == reflect.Map) && decoded.Elem().Len() == 0 && len(text) == len("[]")
 }
 
-// computeEncodedZero returns the parsed member that Go encodes for the zero of field, if only isEncodedZero knows it, or nil.
+// computeEncodedZero returns the parsed member that Go encodes for a zero or empty field, if getZeroText does not know it, or nil.
 func computeEncodedZero(field *jsonField) any {
-	text, _ := marshalJSON(reflect.New(field.Type).Elem()) // After an error member is nil.
+	if field.hasNullAsZero() {
+		return json.RawMessage("null")
+	}
+	zero := reflect.New(field.Type).Elem()
+	if kind := zero.Kind(); kind == reflect.Slice {
+		zero = reflect.MakeSlice(field.Type, 0, 0)
+	} else if kind == reflect.Map {
+		zero = reflect.MakeMap(field.Type)
+	}
+	text, _ := marshalJSON(zero) // After an error member is nil.
 	member, _ := parseTree(text)
 	if field.isQuoted() && !getTypeInfo(field.Type).hasPointerMarshaler {
 		member = string(text)

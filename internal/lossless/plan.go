@@ -47,6 +47,7 @@ type planField struct {
 	// label is the quoted name and a colon.
 	label                 string
 	omitsEmpty, omitsZero bool
+	hasNullAsZero         bool
 }
 
 // sliceHeader is the layout of every slice.
@@ -146,7 +147,7 @@ func (s planSet) compileType(valueType reflect.Type) *plan {
 		for position, field := range info.fields {
 			options := getTagOptions(field)
 			p.fields = append(p.fields, planField{plan: s.compileType(field.Type), offset: field.Offset, position: position,
-				name: field.memberName, label: `"` + field.memberName + `":`,
+				name: field.memberName, label: `"` + field.memberName + `":`, hasNullAsZero: field.hasNullAsZero(),
 				omitsEmpty: slices.Contains(options, "omitempty"), omitsZero: slices.Contains(options, "omitzero")})
 		}
 		p.sortedFields = slices.Clone(p.fields)

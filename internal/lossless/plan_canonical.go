@@ -87,7 +87,7 @@ func (c *planCanonicalizer) convertStruct(p *plan, depth int) (isZero bool) {
 	var cursor memberCursor
 	for field := c.readField(p, &cursor); field != nil; field = c.readField(p, &cursor) {
 		start := len(c.output)
-		isOmitted := c.convertValue(field.plan, depth)
+		isOmitted := c.convertValue(field.plan, depth) || field.hasNullAsZero && string(c.output[start:]) == "null"
 		if !isOmitted {
 			valueRanges[field.position].start, valueRanges[field.position].end = int32(start), int32(len(c.output))
 		}

@@ -43,6 +43,11 @@ type jsonField struct {
 	getEncodedZero func() any
 }
 
+// hasNullAsZero reports a json.RawMessage whose zero Go encodes as null. With an option that omits the zero, null is a value.
+func (f *jsonField) hasNullAsZero() bool {
+	return f.Type == reflect.TypeFor[json.RawMessage]() && !f.hasOption("omitempty") && !f.hasOption("omitzero")
+}
+
 // isQuoted reports whether the option "string" applies to the field, which is no pointer.
 func (f *jsonField) isQuoted() bool {
 	return f.hasOption("string") && (f.Type.Kind() <= reflect.Float64 || f.Type.Kind() == reflect.String)

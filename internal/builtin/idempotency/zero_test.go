@@ -15,6 +15,18 @@ func (p *price) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*plain)(p))
 }
 
+// tagList has its own decoding method.
+type tagList []string
+
+func (l *tagList) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*[]string)(l)) }
+
+type documentInput struct {
+	Amount   int
+	Metadata json.RawMessage
+	Patch    json.RawMessage `json:",omitempty"`
+	Tags     tagList
+}
+
 type quotedLine struct {
 	Count int
 	Fee   int64 `json:"fee,string"`
@@ -59,6 +71,11 @@ func TestHashIgnoresEncodedZeros(t *testing.T) {
 		{newInvocation[quotedInput], `{"Amount":5,"First":{"tax":"0"}}`, "", `{"Amount":5}`, true},
 		{newInvocation[quotedInput], `{"Amount":5,"Price":{"Units":0}}`, "", `{"Amount":5}`, true},
 		{newInvocation[struct{ Price price }], `{"Price":{"Units":0}}`, "", `{}`, true},
+		{newInvocation[documentInput], `{"Amount":5,"Metadata":null}`, "", `{"Amount":5}`, true},
+		{newInvocation[documentInput], `{"Amount":5}`, "", `{"Amount":5,"Metadata":null,"Tags":[]}`, true},
+		{newInvocation[documentInput], `{"Amount":5,"Tags":[]}`, "", `{"Amount":5,"Tags":null}`, true},
+		{newInvocation[documentInput], `{"Amount":5,"Patch":null}`, "", `{"Amount":5}`, false},
+		{newInvocation[documentInput], `{"Amount":5,"Metadata":[]}`, "", `{"Amount":5}`, false},
 		{newInvocation[[]quotedLine], formatLines(fullLine), "", formatLines(bareLine), true},
 		{newInvocation[[]quotedLine], formatLines(feeLine), "", formatLines(fullLine), true},
 		{newInvocation[[]quotedLine], "[" + feeLine + "," + bareLine + "]", "", "[" + bareLine + "," + fullLine + "]", true},
