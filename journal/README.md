@@ -218,6 +218,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
+- [B136: a slow or looping index function stops every node](bug-136-index-function-stalls-node.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [A vanished table, or a discard with the log on another volume, stopped a node](bug-141-vanished-table-and-log-volume.md)

@@ -75,6 +75,8 @@ type Config struct {
 	Schedulers []activity.Scheduler
 	Procedures map[string]activity.Procedure
 	Indexes    []protocol.IndexDefinition
+	// HasIndexTimeouts selects index.Set.EnableTimeouts.
+	HasIndexTimeouts bool
 	// ReplicatedPrefixes selects the counters of which the node keeps copies, by the start of their names.
 	ReplicatedPrefixes []string
 	// Seed must be secret and must differ in each run of the node.

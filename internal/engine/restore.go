@@ -80,6 +80,10 @@ func newBaseEngine(config *Config) *Engine {
 }
 
 func (e *Engine) initFollowerEnvironment(config *Config) {
+	indexes := index.NewSet(config.Indexes, e.logger)
+	if config.HasIndexTimeouts {
+		indexes.EnableTimeouts()
+	}
 	e.followerEnv = environment.Environment{
 		Self:        config.Self,
 		Topology:    config.Topology,
@@ -89,7 +93,7 @@ func (e *Engine) initFollowerEnvironment(config *Config) {
 		Revocations: e.revocations,
 		Logger:      e.logger,
 		Fail:        e.reportFailure,
-		Indexes:     index.NewSet(config.Indexes, e.logger),
+		Indexes:     indexes,
 
 		CounterCopies: countercopy.NewStore(config.ReplicatedPrefixes, countercopy.MaxBytes),
 	}

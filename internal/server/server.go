@@ -230,7 +230,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle, PrecedesGroup: s.bootstrapProcess.PrecedesGroup,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
-		Procedures: allProcedures, Indexes: policy.Indexes, ReplicatedPrefixes: policy.ReplicatedPrefixes,
+		Procedures: allProcedures, Indexes: policy.Indexes, HasIndexTimeouts: true, ReplicatedPrefixes: policy.ReplicatedPrefixes,
 		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, HasAllIntroductions: s.transport.HasAllIntroductions,
 		IsPortClosed: s.transport.IsPortClosed, Disconnect: s.transport.Disconnect,
 	}

@@ -93,6 +93,7 @@ func (a *Activity) readIndex(query *protocol.Query) (protocol.Page, *txerror.Err
 			blocked, err = read.Step()
 			return err
 		})
+		read.ExtractTerms()
 		if err == nil && blocked != nil {
 			_, err = a.readRecord(*blocked, query)
 		}

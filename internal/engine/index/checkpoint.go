@@ -24,10 +24,11 @@ type Checkpoint interface {
 }
 
 // ExtendCheckpoint returns changes, which lead from previous to the next checkpoint, followed by the writes that keep the
-// indexes complete. All work happens in the iteration, and so on the store's goroutine. Its end updates status.
+// indexes complete. All work happens in the iteration, and so on the store's goroutine, which runs user code only in a Batch.
+// Its end updates status.
 func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpoint, status *FailureStatus) iter.Seq[storage.Write] {
 	return func(yield func(storage.Write) bool) {
-		u := update{builder: s.NewBuilder(), budget: defaultBudget}
+		u := update{builder: s.NewBuilder(), batch: s.NewBatch(), budget: defaultBudget}
 		u.openCheckpoint(previous)
 		defer u.closeCheckpoint()
 		for write := range changes {
@@ -36,6 +37,7 @@ func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpo
 				return
 			}
 		}
+		u.flushChanges()
 		u.yieldWrites(yield)
 		u.failed.updateStatus(status)
 	}
@@ -45,7 +47,9 @@ func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpo
 type update struct {
 	state
 	builder *Builder
-	budget  scanBudget
+	// batch has the records that builder has yet to receive.
+	batch  *Batch
+	budget scanBudget
 	// previous is nil if the state cannot be read.
 	previous storage.Iterator
 	failed   failedRecords
@@ -79,21 +83,32 @@ func (u *update) addChange(write storage.Write) {
 	// A build must advance faster than the records grow.
 	u.budget.keyCount++
 	u.budget.byteCount += len(write.Value)
-	u.addRecord(write.Key, write.Value, &u.removalCount)
-	u.failed.removeRecord(write.Key)
-	if u.builder.failure != nil {
-		u.failed.addRecord(write.Key, u.builder.failure)
+	if u.batch.AddRecord(write.Key, write.Value); u.batch.IsFull() {
+		u.flushChanges()
 	}
 }
 
-// addRecord increments termlessCount for a record without a term.
-func (u *update) addRecord(storedKey, storedValue []byte, termlessCount *uint64) {
-	hasTerm := u.builder.AddRecord(storedKey, storedValue)
-	if hasTerm {
-		u.countEntry(storedKey)
-	} else {
-		*termlessCount++
-	}
+func (u *update) flushChanges() {
+	u.flushBatch(&u.removalCount, func(storedKey []byte, failure error) {
+		u.failed.removeRecord(storedKey)
+		if failure != nil {
+			u.failed.addRecord(storedKey, failure)
+		}
+	})
+}
+
+// flushBatch increments termlessCount for each record without a term.
+func (u *update) flushBatch(termlessCount *uint64, visit func(storedKey []byte, failure error)) {
+	u.batch.ExtractTerms()
+	u.builder.addBatch(u.batch, func(storedKey []byte, hasTerm bool, failure error) {
+		if hasTerm {
+			u.countEntry(storedKey)
+		} else {
+			*termlessCount++
+		}
+		visit(storedKey, failure)
+	})
+	u.batch = u.batch.recycle()
 }
 
 func (u *update) yieldWrites(yield func(storage.Write) bool) {
@@ -121,9 +136,13 @@ func (u *update) yieldWrites(yield func(storage.Write) bool) {
 }
 
 func (u *update) advanceBuild() {
+	flushRecords := func() { u.flushBatch(&u.skippedCount, func([]byte, error) {}) }
 	nextKey := u.builder.set.scanRecords(u.previous, u.buildKey, u.budget, func(key, value []byte) {
-		u.addRecord(key, value, &u.skippedCount)
+		if u.batch.AddRecord(key, value); u.batch.IsFull() {
+			flushRecords()
+		}
 	})
+	flushRecords()
 	switch {
 	case u.previous.GetError() != nil:
 	case nextKey == nil:

@@ -7,11 +7,10 @@ import (
 	"sync/atomic"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// A record for which Extract panics may have any term. It gets a posting under the index's failure hash, which every Reader
+// A record for which Extract panics or does not return may have any term. It gets a posting under the index's failure hash, which every Reader
 // selects beside its own term.
 
 // maxTrackedFailures and maxFailureCandidates bound the search of one checkpoint for such records.
@@ -68,10 +67,10 @@ func (s *Set) findFailedRecords(checkpoint storage.Iterator, stored state) (foun
 		// The caller checks the error of checkpoint.
 		_ = reader.yieldCandidates(protocol.Key{}, maxTrackedFailures, func(key protocol.Key, _ error) bool {
 			storedKey := append([]byte{byte(key.Space)}, key.Name...)
-			if value := readValue(checkpoint, storedKey); len(value) > 0 {
-				if err := x.extractTerms(protocol.Record{Key: key, Value: protocol.GetValue(&wire.Reader{Data: value})}, func([]byte) {}); err != nil {
-					found.addRecord(storedKey, err)
-				}
+			batch := x.newSingleSet().NewBatch()
+			batch.AddRecord(storedKey, readValue(checkpoint, storedKey))
+			if batch.ExtractTerms(); len(batch.calls) > 0 && batch.calls[0].err != nil {
+				found.addRecord(storedKey, batch.calls[0].err)
 			}
 			candidateCount++
 			return len(found) < maxTrackedFailures && candidateCount < maxFailureCandidates
@@ -80,11 +79,11 @@ func (s *Set) findFailedRecords(checkpoint storage.Iterator, stored state) (foun
 	return found
 }
 
-func (x *Index) newPanicError(key protocol.Key, cause any) error {
+func (x *Index) newCallError(key protocol.Key, behavior string, cause any) error {
 	affinity, name := key.SplitName()
 	record := fmt.Sprintf("%q", name)
 	if affinity != "" {
 		record += fmt.Sprintf(" with the affinity %q", affinity)
 	}
-	return fmt.Errorf("the function of index %q panics for the record %s: %.256s", x.Name, record, fmt.Sprint(cause))
+	return fmt.Errorf("the function of index %q %s for the record %s: %.256s", x.Name, behavior, record, fmt.Sprint(cause))
 }

@@ -24,9 +24,10 @@ type Reader struct {
 	query *protocol.Query
 	// hashes has that of the term, and the index's failure hash.
 	hashes []termHash
-	// memory has the extra segments, and extraKeys the candidates without a posting.
-	memory    []memorySegment
-	extraKeys []protocol.Key
+	// memory has the extra segments.
+	memory []memorySegment
+	// hasFailureHit reports that some candidate so far has the failure hash.
+	hasFailureHit bool
 	// checkpoint and state are set during IterateCandidates.
 	checkpoint storage.Iterator
 	state      state
@@ -46,12 +47,12 @@ func (m *memorySegment) copyPostings(hashes []termHash) {
 	}
 }
 
-// hit is a posting of the term. It is from a stored segment, unless memory or key is set.
+// hit is a posting of the term. It is from a stored segment, unless memory is set.
 type hit struct {
-	position uint16
-	stored   segmentID
-	memory   *memorySegment
-	key      *protocol.Key
+	position  uint16
+	stored    segmentID
+	memory    *memorySegment
+	isFailure bool
 }
 
 // NewReader returns a reader for query.Term.
@@ -66,11 +67,26 @@ func (r *Reader) AddSegments(b *Builder) {
 	}
 }
 
-// AddRecord makes record a candidate if it may have the term. It does not retain record.
-func (r *Reader) AddRecord(record protocol.Record) {
-	if hasTerm, err := r.index.HasTerm(record, r.query.Term); hasTerm || err != nil {
-		r.extraKeys = append(r.extraKeys, cloneKey(record.Key))
+// AddBatch adds the records of a finished batch.
+func (r *Reader) AddBatch(batch *Batch) {
+	builder := batch.set.NewBuilder()
+	builder.AddBatch(batch)
+	r.AddSegments(builder)
+}
+
+// HasTerm is Index.HasTerm for a candidate. One for which the function may have failed is first tested in a Batch.
+func (r *Reader) HasTerm(record protocol.Record) (bool, error) {
+	if r.hasFailureHit && r.index.hasTimeout {
+		batch := r.index.newSingleSet().NewBatch()
+		batch.AddDecodedRecord(record)
+		r.index.retestTurn <- struct{}{}
+		batch.ExtractTerms()
+		<-r.index.retestTurn
+		if len(batch.calls) > 0 && !slices.Contains(batch.hashes, r.hashes[0]) {
+			return false, batch.calls[0].err
+		}
 	}
+	return r.index.HasTerm(record, r.query.Term)
 }
 
 func cloneKey(key protocol.Key) protocol.Key {
@@ -81,10 +97,10 @@ func cloneKey(key protocol.Key) protocol.Key {
 func (r *Reader) IterateCandidates(checkpoint storage.Iterator) iter.Seq2[protocol.Key, error] {
 	return func(yield func(protocol.Key, error) bool) {
 		r.checkpoint, r.state = checkpoint, readState(checkpoint)
+		err := r.scanUnindexedRecords()
 		for index := range r.memory {
 			r.memory[index].copyPostings(r.hashes)
 		}
-		err := r.scanUnindexedRecords()
 		if err == nil && r.query.Order != protocol.OrderAny {
 			err = r.yieldInKeyOrder(yield)
 		} else if err == nil {
@@ -104,10 +120,20 @@ func (r *Reader) scanUnindexedRecords() error {
 	if slices.Contains(r.state.builtIDs, r.index.id) {
 		start = r.state.buildKey
 	}
-	only := Set{indexes: []*Index{r.index}, firstBytes: [4]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+	only := r.index.newSingleSet()
+	builder, batch := only.NewBuilder(), only.NewBatch()
+	flushBatch := func() {
+		batch.ExtractTerms()
+		builder.AddBatch(batch)
+		batch = batch.recycle()
+	}
 	nextKey := only.scanRecords(r.checkpoint, start, defaultBudget, func(key, value []byte) {
-		r.AddRecord(protocol.Record{Key: borrowKey(key), Value: protocol.GetValue(&wire.Reader{Data: value})})
+		if batch.AddRecord(key, value); batch.IsFull() {
+			flushBatch()
+		}
 	})
+	flushBatch()
+	r.AddSegments(builder)
 	if nextKey != nil {
 		return ErrBuilding
 	}
@@ -186,10 +212,6 @@ type selection struct {
 	keptCount int
 }
 
-func (s *selection) containsPosition(position uint16) bool {
-	return s.first <= position && position <= s.last
-}
-
 func (s *selection) addHit(added hit) {
 	s.hits = append(s.hits, added)
 	if len(s.hits) >= 2*max(s.count, s.keptCount) {
@@ -215,17 +237,11 @@ func (r *Reader) selectHits(window *selection) {
 			r.checkpoint.Seek(prefix)
 			for key, postings, _ := r.checkpoint.Next(); bytes.HasPrefix(key, prefix); key, postings, _ = r.checkpoint.Next() {
 				id := segmentID{epoch: epoch, number: binary.BigEndian.Uint32(key[len(key)-4:])}
-				selectPostings(window, hash.fingerprint, postings, hit{stored: id})
+				selectPostings(window, hash.fingerprint, postings, hit{stored: id, isFailure: hashIndex > 0})
 			}
 		}
 		for index := range r.memory {
-			selectPostings(window, hash.fingerprint, r.memory[index].postings[hashIndex], hit{memory: &r.memory[index]})
-		}
-	}
-	for index := range r.extraKeys {
-		key := &r.extraKeys[index]
-		if position := protocol.GetIndexPosition(key.Name); window.containsPosition(position) {
-			window.addHit(hit{position: position, key: key})
+			selectPostings(window, hash.fingerprint, r.memory[index].postings[hashIndex], hit{memory: &r.memory[index], isFailure: hashIndex > 0})
 		}
 	}
 	window.trimHits()
@@ -247,12 +263,11 @@ func (r *Reader) resolveFirstPosition(hits []hit) (keys []protocol.Key, rest []h
 	position := hits[0].position
 	for ; len(hits) > 0 && hits[0].position == position; hits = hits[1:] {
 		var names wire.Reader
-		switch h := hits[0]; {
-		case h.key != nil:
-			keys = append(keys, *h.key)
-		case h.memory != nil:
+		h := hits[0]
+		r.hasFailureHit = r.hasFailureHit || h.isFailure
+		if h.memory != nil {
 			names.Data = h.memory.names[position>>8]
-		default:
+		} else {
 			names.Data = readValue(r.checkpoint, h.stored.getNamesKey(byte(position>>8)))
 		}
 		for names.HasMore() {

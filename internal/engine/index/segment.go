@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
@@ -122,49 +121,43 @@ func (s *segment) yieldWrites(id segmentID, yield func(storage.Write) bool) (sho
 type Builder struct {
 	set      *Set
 	segments []*segment
-	// emit adds a term of the current index and record, which the next three fields describe.
-	emit     func(term []byte)
-	seed     uint32
+	// position is that of the current record, and current is nil until that has a term.
 	position uint16
-	// current is nil until the record has a term.
-	current *segment
-	// failure is the error of Index.extractTerms for the last record, if any.
-	failure error
+	current  *segment
 }
 
 // NewBuilder returns a builder without a record.
-func (s *Set) NewBuilder() *Builder {
-	b := &Builder{set: s}
-	b.emit = func(term []byte) { b.addPosting(hashTerm(b.seed, term)) }
-	return b
-}
+func (s *Set) NewBuilder() *Builder { return &Builder{set: s} }
 
 // Covers is Set.CoversStoredKey.
 func (b *Builder) Covers(storedKey []byte) bool { return b.set.CoversStoredKey(storedKey) }
 
-// AddRecord adds a record in its stored form, and reports whether it has a posting. It retains neither argument.
-func (b *Builder) AddRecord(storedKey, storedValue []byte) (hasTerm bool) {
-	b.failure = nil
-	if len(storedValue) == 0 || !b.Covers(storedKey) {
-		return false
-	}
-	record := protocol.Record{Key: borrowKey(storedKey), Value: protocol.GetValue(&wire.Reader{Data: storedValue})}
-	b.position, b.current = protocol.GetIndexPosition(record.Key.Name), nil
-	for _, x := range b.set.indexes {
-		b.seed = x.seed
-		if err := x.extractTerms(record, b.emit); err != nil {
-			b.failure = err
-			b.addPosting(x.getFailureHash())
-			b.current.hasFailure = true
+// AddBatch adds the records of a finished batch. It runs no user code.
+func (b *Builder) AddBatch(batch *Batch) { b.addBatch(batch, func([]byte, bool, error) {}) }
+
+// addBatch tells visit whether each record has a posting, and the error of a failed call for it.
+func (b *Builder) addBatch(batch *Batch, visit func(storedKey []byte, hasTerm bool, failure error)) {
+	callStart, hashStart := 0, 0
+	for _, record := range batch.records {
+		var failure error
+		b.position, b.current = protocol.GetIndexPosition(borrowKey(record.storedKey).Name), nil
+		for _, c := range batch.calls[callStart:record.callEnd] {
+			for _, hash := range batch.hashes[hashStart:c.hashEnd] {
+				b.addPosting(hash)
+			}
+			if hashStart = c.hashEnd; c.err != nil {
+				failure = c.err
+				b.addPosting(c.index.getFailureHash())
+				b.current.hasFailure = true
+			}
 		}
+		if callStart = record.callEnd; b.current != nil {
+			names := &b.current.names[b.position>>8]
+			*names = append(binary.AppendUvarint(*names, uint64(len(record.storedKey))), record.storedKey...)
+			b.current.recordCount++
+		}
+		visit(record.storedKey, b.current != nil, failure)
 	}
-	if b.current == nil {
-		return false
-	}
-	names := &b.current.names[b.position>>8]
-	*names = append(binary.AppendUvarint(*names, uint64(len(storedKey))), storedKey...)
-	b.current.recordCount++
-	return true
 }
 
 func (b *Builder) addPosting(hash termHash) {

@@ -10,6 +10,7 @@ package index
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,8 +26,12 @@ type Index struct {
 	id     string
 	seed   uint32
 	logger *slog.Logger
-	// hasPanicked limits the log to one panic of Extract.
-	hasPanicked atomic.Bool
+	// hasFailed limits the log to one failure of Extract.
+	hasFailed  atomic.Bool
+	hasTimeout bool
+	abandoned  abandonedSet
+	// retestTurn is full during Reader.HasTerm for a record that may have failed, so that only one of its calls can hang.
+	retestTurn chan struct{}
 }
 
 // Set has the indexes of a node. The zero value is empty. It is safe for concurrent use.
@@ -41,7 +46,8 @@ type Set struct {
 func NewSet(definitions []protocol.IndexDefinition, logger *slog.Logger) (s Set) {
 	for _, definition := range definitions {
 		id := fmt.Sprintf("%q%q", definition.Name, definition.Prefix)
-		s.indexes = append(s.indexes, &Index{IndexDefinition: definition, id: id, seed: protocol.HashForIndex(0, []byte(id)), logger: logger})
+		s.indexes = append(s.indexes, &Index{IndexDefinition: definition, id: id, seed: protocol.HashForIndex(0, []byte(id)), logger: logger,
+			retestTurn: make(chan struct{}, 1)})
 		for first := range 256 {
 			if definition.Prefix == "" || definition.Prefix[0] == byte(first) {
 				s.firstBytes[first/64] |= 1 << (first % 64)
@@ -50,6 +56,14 @@ func NewSet(definitions []protocol.IndexDefinition, logger *slog.Logger) (s Set)
 	}
 	slices.SortFunc(s.indexes, func(left, right *Index) int { return strings.Compare(left.id, right.id) })
 	return s
+}
+
+// EnableTimeouts makes each Batch run on a goroutine of its own, which a real clock supervises. The simulator has neither.
+// It precedes any use of s.
+func (s *Set) EnableTimeouts() {
+	for _, x := range s.indexes {
+		x.hasTimeout = true
+	}
 }
 
 // FindIndex returns the index with the given name, or nil.
@@ -86,6 +100,11 @@ func borrowKey(storedKey []byte) protocol.Key {
 	return protocol.Key{Space: protocol.Space(storedKey[0]), Name: unsafe.String(&storedKey[1], len(storedKey)-1)}
 }
 
+// newSingleSet returns the set that has only x.
+func (x *Index) newSingleSet() *Set {
+	return &Set{indexes: []*Index{x}, firstBytes: [4]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+}
+
 // Covers reports whether the index has the terms of the record at key.
 func (x *Index) Covers(key protocol.Key) bool {
 	_, name := key.SplitName()
@@ -106,19 +125,22 @@ func (x *Index) extractTerms(record protocol.Record, emit func(term []byte)) (er
 	if record.Value.Kind != protocol.ValueBytes || !x.Covers(record.Key) {
 		return nil
 	}
+	if err := x.abandoned.checkRecord(record); err != nil {
+		return err
+	}
 	_, name := record.Key.SplitName()
 	defer func() {
-		value := recover()
-		if value == nil {
-			return
-		}
-		err = x.newPanicError(record.Key, value)
-		isRepeat := x.hasPanicked.Swap(true)
-		if !isRepeat {
-			x.logger.Error("the function of an index panicked, so reads of that index fail",
-				"index", x.Name, "record", strings.Clone(name), "value", fmt.Sprint(value))
+		if value := recover(); value != nil {
+			err = x.newCallError(record.Key, "panics", value)
+			x.logFailure(err)
 		}
 	}()
 	x.Extract(unsafe.Slice(unsafe.StringData(name), len(name)), record.Value.Bytes, emit)
 	return nil
+}
+
+func (x *Index) logFailure(err error) {
+	if isRepeat := x.hasFailed.Swap(true); !isRepeat {
+		x.logger.Error("the function of an index has failed, so reads of that index fail", "index", x.Name, "error", err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
@@ -39,6 +40,8 @@ const (
 //  2. One step opens the checkpoint and takes the terms of the write sets. Those have the value at T of any other
 //     record, unless it has changed since the first sweep.
 //  3. The second sweep tests the latter.
+//
+// A step runs no user code. It copies the records, and ExtractTerms follows without the mutex.
 type IndexRead struct {
 	registration *ActivityRegistration
 	shardName    string
@@ -53,6 +56,8 @@ type IndexRead struct {
 	// nextReference is the position of the current sweep.
 	nextReference uint32
 	checkpoint    storage.Iterator
+	// sweptBatches and cellBatches are the input of ExtractTerms. The latter belong to the write sets.
+	sweptBatches, cellBatches []*index.Batch
 }
 
 // recordMarks has a bit for each reference of the cache. That of an indexed record is set while the record is active:
@@ -103,17 +108,36 @@ func (l *Leader) checkMarks() {
 	}
 }
 
-// cellTerms has the terms of a writeSet's cells up to a cursor.
+// cellTerms has the terms of a writeSet's cells up to a cursor, except for those in pending.
 type cellTerms struct {
 	*index.Builder
-	cursor cellCursor
+	cursor  cellCursor
+	pending []*index.Batch
 }
 
-func (s *writeSet) extendTerms(indexes *index.Set) (isComplete bool) {
+// extendTerms appends the pending batches to batches.
+func (s *writeSet) extendTerms(indexes *index.Set, batches *[]*index.Batch) (isComplete bool) {
 	if s.terms == nil {
 		s.terms = &cellTerms{Builder: indexes.NewBuilder()}
 	}
-	return s.visitNextCells(&s.terms.cursor, func(c cell) { s.terms.AddRecord(c.getKey(), c.getValue()) })
+	terms, next := s.terms, indexes.NewBatch()
+	terms.pending = slices.DeleteFunc(terms.pending, func(batch *index.Batch) bool {
+		isFinished := batch.IsFinished()
+		if isFinished {
+			terms.AddBatch(batch)
+		}
+		return isFinished
+	})
+	isComplete = s.visitNextCells(&terms.cursor, func(c cell) {
+		if terms.Covers(c.getKey()) {
+			next.AddRecord(c.getKey(), c.getValue())
+		}
+	}, next.IsFull)
+	if !next.IsEmpty() {
+		terms.pending = append(terms.pending, next)
+	}
+	*batches = append(*batches, terms.pending...)
+	return isComplete
 }
 
 // mayOverwriteCell is false if extendTerms would miss the new value of key.
@@ -149,7 +173,8 @@ func (r *IndexRead) Step() (blocked *protocol.Key, err *txerror.Error) {
 		return r.sweepMarks()
 	}
 	store := &l.replica.store
-	isComplete := store.dirty.extendTerms(&l.env.Indexes) && store.flushing.extendTerms(&l.env.Indexes)
+	r.cellBatches = nil
+	isComplete := store.dirty.extendTerms(&l.env.Indexes, &r.cellBatches) && store.flushing.extendTerms(&l.env.Indexes, &r.cellBatches)
 	if !isComplete {
 		return nil, nil
 	}
@@ -169,7 +194,9 @@ func (r *IndexRead) selectsKey(key protocol.Key) bool {
 
 func (r *IndexRead) sweepMarks() (blocked *protocol.Key, err *txerror.Error) {
 	l := r.registration.leader
-	for range recordsPerSweepStep {
+	batch := l.env.Indexes.NewBatch()
+	r.sweptBatches = append(r.sweptBatches, batch)
+	for count := 0; count < recordsPerSweepStep && !batch.IsFull(); count++ {
 		reference := l.marks.findMark(r.nextReference)
 		if reference == 0 {
 			r.phase, r.nextReference = r.phase+1, 0
@@ -186,17 +213,34 @@ func (r *IndexRead) sweepMarks() (blocked *protocol.Key, err *txerror.Error) {
 			if !isFinished || access.Err != nil {
 				return new(record.CopyKey()), access.Err
 			}
-			r.reader.AddRecord(protocol.Record{Key: record.Key, Value: access.Value})
+			batch.AddDecodedRecord(protocol.Record{Key: record.Key, Value: access.Value})
 		}
 		r.nextReference = reference + 1
 	}
 	return nil, nil
 }
 
+// ExtractTerms runs the user code for the records of the steps so far. The caller must not hold an executor's mutex.
+func (r *IndexRead) ExtractTerms() {
+	for _, batch := range r.cellBatches {
+		batch.ExtractTerms()
+		// Before the checkpoint is open, a later step finds these terms in their write set.
+		if r.checkpoint != nil {
+			r.reader.AddBatch(batch)
+		}
+	}
+	for _, batch := range r.sweptBatches {
+		batch.ExtractTerms()
+		r.reader.AddBatch(batch)
+	}
+	r.sweptBatches, r.cellBatches = nil, nil
+}
+
 // IterateCandidates yields the keys after query.After that may have the term, in the query's order. An error is
 // the last element. The caller must not hold an executor's mutex.
 func (r *IndexRead) IterateCandidates() iter.Seq2[protocol.Key, *txerror.Error] {
 	return func(yield func(protocol.Key, *txerror.Error) bool) {
+		r.ExtractTerms()
 		for key, err := range r.reader.IterateCandidates(r.checkpoint) {
 			if err != nil {
 				yield(key, r.convertError(err))
@@ -219,7 +263,7 @@ func (r *IndexRead) convertError(err error) *txerror.Error {
 
 // HasTerm reports whether a candidate is a result. It runs user code, and needs no mutex.
 func (r *IndexRead) HasTerm(record protocol.Record) (bool, *txerror.Error) {
-	hasTerm, err := r.index.HasTerm(record, r.query.Term)
+	hasTerm, err := r.reader.HasTerm(record)
 	if err != nil {
 		r.failure.SetFailure(err)
 		return false, txerror.New(txerror.Internal, "shard %s: %v", r.shardName, err)
@@ -227,7 +271,7 @@ func (r *IndexRead) HasTerm(record protocol.Record) (bool, *txerror.Error) {
 	return hasTerm, nil
 }
 
-// GetIndexFailure describes a record for which the function of an index panics, or returns "".
+// GetIndexFailure describes a record for which the function of an index fails, or returns "".
 func (s *Replica) GetIndexFailure() string { return s.indexFailure.GetDescription() }
 
 // Close releases the checkpoint. IterateCandidates has reported its error. It needs no mutex.

@@ -79,12 +79,12 @@ func (s *writeSet) extendOrder() (isComplete bool) {
 	if s.order == nil {
 		s.order = &cellOrder{cells: btreemap.New[[]byte, cell](treeDegree, bytes.Compare)}
 	}
-	return s.visitNextCells(&s.order.cursor, func(c cell) { s.order.cells.ReplaceOrInsert(c.getKey(), c[:c.getSize()]) })
+	return s.visitNextCells(&s.order.cursor, func(c cell) { s.order.cells.ReplaceOrInsert(c.getKey(), c[:c.getSize()]) }, func() bool { return false })
 }
 
-// visitNextCells advances cursor by one step, and visits the cells that are not replaced.
-func (s *writeSet) visitNextCells(cursor *cellCursor, visit func(cell)) (isComplete bool) {
-	for range keysPerOrderStep {
+// visitNextCells advances cursor by one step or until isFull, and visits the cells that are not replaced.
+func (s *writeSet) visitNextCells(cursor *cellCursor, visit func(cell), isFull func() bool) (isComplete bool) {
+	for count := 0; count < keysPerOrderStep && !isFull(); count++ {
 		switch {
 		case len(s.blocks) > 0 && cursor.offset < len(s.blocks[cursor.blockIndex]):
 			c := cell(s.blocks[cursor.blockIndex][cursor.offset:])

@@ -339,3 +339,25 @@ func TestRefusedRangeReadClaimsItsRange(t *testing.T) {
 		t.Error("a younger interactive write passed the refused read within its range, or waits outside it")
 	}
 }
+
+func TestIndexStepRunsNoUserCode(t *testing.T) {
+	f, callCount := newQueryFixture(t, 1), 0
+	counting := lastByteIndex
+	counting.Extract = func(name, value []byte, emit func([]byte)) {
+		callCount++
+		lastByteIndex.Extract(name, value, emit)
+	}
+	f.node.Indexes = index.NewSet([]protocol.IndexDefinition{counting}, nil)
+	f.commitPut("a1", "x")
+	f.commitPut("a2", "x")
+	timestamp := f.node.Clock.Tick()
+	f.commitPut("a2", "y")
+	names := f.findCandidates("x", timestamp, func(phase indexPhase) {
+		if callCount > 0 {
+			t.Fatalf("the steps before phase %d have called the function %d times", phase, callCount)
+		}
+	})
+	if slices.Sort(names); !slices.Equal(names, []string{"a1", "a2"}) {
+		t.Errorf("the candidates are %q, expected a1 and a2", names)
+	}
+}

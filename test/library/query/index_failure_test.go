@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,12 +17,39 @@ import (
 	"github.com/galloway-freight/fencetx/test/library/fixture"
 )
 
-func TestIndexPanicFailsRead(t *testing.T) { virtualtest.Run(t, testIndexPanicFailsRead) }
+func TestIndexPanicFailsRead(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) { checkIndexFailure(t, func() { panic("injected fault") }) })
+}
 
-func testIndexPanicFailsRead(t *testing.T) {
+func TestEndlessIndexFunctionFailsOnlyItsReads(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		var callCount atomic.Int64
+		checkIndexFailure(t, func() {
+			callCount.Add(1)
+			<-t.Context().Done()
+		})
+		// The leader's checkpoint can coincide with the first read.
+		if count := callCount.Load(); count > 4 {
+			t.Errorf("%d calls of the function are blocked, expected one for each of 3 replicas and at most one more", count)
+		}
+	})
+}
+
+func TestIndexGoexitFailsRead(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) { checkIndexFailure(t, runtime.Goexit) })
+}
+
+// checkIndexFailure uses an index whose function calls injectFault for one record.
+func checkIndexFailure(t *testing.T, injectFault func()) {
 	const checkpointWait = 25 * time.Second
 	ctx, registry, index := t.Context(), fencetx.NewRegistry(), fencetx.NewIndex("by_second_byte")
-	index.Register(registry, "order/", func(_, value []byte, emit func([]byte)) { emit([]byte{value[1]}) })
+	index.Register(registry, "order/", func(_, value []byte, emit func([]byte)) {
+		if len(value) < 2 {
+			injectFault()
+			return
+		}
+		emit(value[1:2])
+	})
 	cluster := fencetxtest.Start(t, fencetx.Application{Registry: registry}, fencetxtest.Options{StableLeaders: true})
 	client := cluster.Dial(0)
 	putOrder := func(name, value string) {
