@@ -6,12 +6,15 @@
 
 **Cause.** The frozen nodes had not heard of the first plan, so the second had the same counter. Two generations with equal counters stop each other.
 
-**Fix.** A command that finds a frozen node raises its counter by the number of lost nodes. Only a lost node can have a plan that the command does not complete,
-so each such repeat names more nodes than the command before it.
+**State.** Open, as `returning-node-stops-cluster`. Both sides stop and keep their data, and `discard` refuses.
 
-**Options.** A counter that each freeze reserves is exact, but changes the identity file's format. The chosen rule misses one case: a command that was itself a repeat is interrupted,
-and the next one has as few lost nodes because another has returned. Both sides then stop as before, and keep their data.
+**A withdrawn fix.** A command that found a frozen node raised its counter by the number of lost nodes. A model-labelled test interrupted such a repeat, and ran the next command with fewer lost nodes.
+The plan that had never served then had counter 3 against the cluster's 2. `status` advised discarding all six serving nodes, and `discard` succeeded. That is worse than a tie.
 
-**Cost.** Generation counters may skip values. If both sides of a partition are recovered, and one command is repeated, only the other side stops when they meet.
+**Options.**
 
-**Test.** `TestRepeatReusesCounter` in internal/cluster/recovery.
+- Skipping exactly one counter cures a single interruption. The unfinished plan still wins if the last command completes an earlier plan, or shares no node with the interrupted one.
+- A counter that each freeze reserves changes the identity file's format. Not tried.
+- A repeat could start a second generation once every node has applied its first. Not tried.
+
+**Test.** In internal/cluster/recovery, `TestRepeatReusesCounter` is expected to fail, and `TestUnfinishedPlanPermitsDiscard` fails with either rule that skips counters.

@@ -22,7 +22,7 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 	plan.Lost = slices.Compact(slices.Sorted(slices.Values(request.Lost)))
 	for _, report := range reports {
 		plan.Tokens[report.Node] = report.State.Token
-		plan.Generation.Counter = max(plan.Generation.Counter, report.State.GetNextCounter()+request.skippedCounterCount)
+		plan.Generation.Counter = max(plan.Generation.Counter, report.State.GetNextCounter())
 		if highest := report.State.Highest; highest.IsValid() && highest.Counter >= plan.Abandoned.Counter {
 			plan.Abandoned = highest
 		}

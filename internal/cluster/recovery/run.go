@@ -25,8 +25,6 @@ type Request struct {
 	AcceptsLoss, AllowsApply bool
 	// EmptyGroups has the groups that a plan may start again without data.
 	EmptyGroups []ident.GroupID
-	// skippedCounterCount raises the plan's generation above those that lost nodes may have started.
-	skippedCounterCount uint64
 }
 
 func (r Request) allowsPlan(plan *Plan) bool {
@@ -156,10 +154,6 @@ func (c *command) formatNodes(nodes ...ident.NodeID) string {
 
 // startGeneration takes the reports of nodes that may be running. The plan that it applies comes from frozen ones.
 func (c *command) startGeneration(reports []Report) (Result, error) {
-	// An interrupted command may have applied its plan only at nodes that are lost since, so this one names more than it did.
-	if slices.ContainsFunc(reports, func(report Report) bool { return report.State.Phase == generation.PhaseFrozen }) {
-		c.request.skippedCounterCount = uint64(len(c.request.Lost))
-	}
 	preview, err := c.computePreview(reports)
 	needsRecovery := func(group GroupPlan) bool { return !group.IsOnlyUnverified }
 	if err != nil || !slices.ContainsFunc(preview.Groups, needsRecovery) && !slices.ContainsFunc(reports, c.isWaiting) {
