@@ -8,6 +8,9 @@
 
 **Fix.** A source with entries after a hole first sets a copy of itself aside, which `export-replicas` reads like any other.
 
+A model-labelled tester then showed a second case on real processes. A source whose checkpoint has lost its manifest or its state continues at the end of its intact log, which dropped 20 of 20 acknowledged records without a copy.
+Such a source now sets a copy aside too, and `TestSalvagedShardStopsNode` requires it.
+
 **Option not taken.** Applying those entries in the group would serve transactions without the earlier ones that they have read.
 
 **Cost.** That group resumes only after the copy, which needs the replica's size on the disk again. Its export reports the damage, so its discard needs `--without-export`.

@@ -250,7 +250,7 @@ func (g *group) advanceSalvage() {
 		return
 	}
 	// The group continues without the entries that follow the damage, of which this may be the only copy.
-	if (g.detached != nil || g.isBeingCopied()) && !g.advanceCopy() {
+	if (g.detached != nil || g.isBeingCopied() || g.salvageSkipsEntries()) && !g.advanceCopy() {
 		return
 	}
 	g.logger.Warn("an operator recovers the group from this damaged replica", "reason", g.directoryEntry.Damage.GetReason())
@@ -266,13 +266,28 @@ func (g *group) advanceSalvage() {
 	}
 }
 
-func (g *group) salvageCheckpoint() {
-	m, err := g.readManifest()
-	if err == nil && m.last.Index == 0 {
+// planSalvage returns the manifest from which a damaged checkpoint continues, and whether that skips entries of the log.
+func (g *group) planSalvage() (m manifest, skipsEntries bool, err error) {
+	stored, err := g.readManifest()
+	if err == nil && stored.last.Index == 0 {
 		m, err = g.rebuildManifest()
 	} else if err == nil {
-		m, err = g.skipEntriesWithoutState(m)
+		m, err = g.skipEntriesWithoutState(stored)
 	}
+	return m, err == nil && m.last.Index > max(stored.last.Index, g.log.Base.Index) && g.log.GetLastIndex() > g.log.Base.Index, err
+}
+
+func (g *group) salvageSkipsEntries() bool {
+	if !g.isCheckpointDamaged() {
+		return false
+	}
+	// salvageCheckpoint reports an error.
+	_, skipsEntries, _ := g.planSalvage()
+	return skipsEntries
+}
+
+func (g *group) salvageCheckpoint() {
+	m, _, err := g.planSalvage()
 	if err != nil {
 		g.markCheckpointDamaged(fmt.Errorf("salvage: %w", err))
 		return

@@ -262,5 +262,8 @@ func TestSalvagedShardStopsNode(t *testing.T) {
 	if s.cluster.RunFor(stepTimeout); s.cluster.GetFailure() != nil {
 		t.Fatalf("the recovery stops a node: %v", s.cluster.GetFailure())
 	}
+	if count := len(s.cluster.GetNode(nodeZ).GetDisk().ListSetAside()); count != 1 {
+		t.Errorf("Z has set aside %d replicas, expected one with the entries that the salvage skips", count)
+	}
 	s.requireCoveredCommit(timestamp, shardX)
 }
