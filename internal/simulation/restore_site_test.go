@@ -6,6 +6,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -58,6 +59,22 @@ func TestShardSplitsDuringRestore(t *testing.T) {
 	if err := s.setRestoreMarker(protocol.RestorePrepared); err != nil {
 		t.Fatal("setup:", err)
 	}
+	if err := s.proposeSplit(); err == nil || err.Reason != protocol.ReasonRestoreUnfinished {
+		t.Errorf("error = %v, expected a refusal because of the restore", err)
+	}
+}
+
+// A forced recovery has taken only the source back into a finished restore.
+func TestReopenedShardSplits(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	marker := protocol.RestoreMarker{State: protocol.RestoreStarted, BackupID: "backup"}
+	s.commitTransaction(1, func(a *activity.Activity) error {
+		put := protocol.Operation{Kind: protocol.OperationPut, Key: protocol.RestoreKey, Value: marker.EncodeValue()}
+		_, err := a.Access(a.GetContext(), s.topology.FindGroup("site-4/shard-1").ID, put)
+		return err
+	})
+	s.RunFor(time.Second)
 	if err := s.proposeSplit(); err == nil || err.Reason != protocol.ReasonRestoreUnfinished {
 		t.Errorf("error = %v, expected a refusal because of the restore", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 	"slices"
@@ -59,9 +60,21 @@ func checkNoRestore(a *activity.Activity, encodedChanges []byte, version int) er
 	if err != nil || !slices.ContainsFunc(changes[min(version, len(changes)):], topology.Change.AddsGroups) {
 		return err
 	}
-	stored, err := a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
-	if marker := protocol.DecodeRestoreMarker(stored); marker.IsUnfinished() {
-		return marker.NewRefusal(txerror.Unavailable)
+	shards := []ident.GroupID{topologyrecord.Shard}
+	for _, change := range changes[version:] {
+		// A forced recovery can take a split's source back into a restore that the other shards have finished.
+		if source := a.GetTopology().FindGroup(change.Group); source != nil && change.AddsGroups() {
+			shards = append(shards, source.ID)
+		}
 	}
-	return err
+	for _, shard := range slices.Compact(shards) {
+		stored, err := a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})
+		if err != nil {
+			return err
+		}
+		if marker := protocol.DecodeRestoreMarker(stored); marker.IsUnfinished() {
+			return marker.NewRefusal(txerror.Unavailable)
+		}
+	}
+	return nil
 }
