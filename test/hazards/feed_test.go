@@ -2,12 +2,14 @@ package hazards
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -334,4 +336,19 @@ func TestCursorPassesRecoveredCommits(t *testing.T) {
 	behind.requireKeys("kept", "new")
 	s.commitEvent(nodeB, "later", 0)
 	behind.requireKeys("kept", "new", "later")
+}
+
+// After a recovery from old disks, a timestamp that a program has saved can be above every clock.
+func TestSavedTimestampSkipsNewCommits(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	const lead = 5 * time.Second
+	c := &consumer{s: s, query: changefeed.Query{After: s.getNow(nodeZ).Add(lead)}}
+	err := c.readToEnd()
+	s.commitEvent(nodeA, "new", 0)
+	s.runFor(2 * lead)
+	var violation error
+	if err == nil && c.readToEnd() == nil && len(c.keys) == 0 {
+		violation = errors.New("the consumer has neither the event that committed after its start nor an error")
+	}
+	knownbug.ExpectFailure(t, "saved-timestamp-skips-new-commits", violation)
 }
