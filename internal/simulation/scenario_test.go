@@ -47,8 +47,13 @@ func startScenario(t *testing.T, settings protocol.Settings) *scenario {
 	for number := 1; number <= siteCount; number++ {
 		sites = append(sites, topology.SiteSpec{Name: fmt.Sprintf("site-%d", number), Nodes: []string{fmt.Sprintf("node-%d", number)}})
 	}
+	return startScenarioWithSites(t, settings, sites)
+}
+
+func startScenarioWithSites(t *testing.T, settings protocol.Settings, sites []topology.SiteSpec) *scenario {
+	t.Helper()
 	getRoundTrip := func(from, to int) time.Duration {
-		return topology.GetRingRoundTrip(from, to, siteCount, 4*time.Millisecond, 12*time.Millisecond)
+		return topology.GetRingRoundTrip(from, to, len(sites), 4*time.Millisecond, 12*time.Millisecond)
 	}
 	layout, err := topology.Build(sites, getRoundTrip)
 	if err != nil {

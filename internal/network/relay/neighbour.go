@@ -26,8 +26,6 @@ type neighbour struct {
 	// needsRevisions makes the next bundle carry Router.revisions.
 	needsRevisions bool
 	revisionTicker timer.Ticker
-	// keepsStream reports a partner with unacknowledged frames from the time before it became one.
-	keepsStream bool
 	// owedProbe, unless 0, is the peer's time in its last unanswered probe, which arrived at owedSince.
 	owedProbe, owedSince time.Duration
 	withdrawnUntil       time.Duration

@@ -132,7 +132,7 @@ func (r *Router) updateDirectPeers() {
 		r.isDirectPeer[node] = true
 	}
 	for _, n := range r.partners {
-		r.isDirectPeer[n.id], n.keepsStream = true, r.streams.GetRetainedBytes(n.id) > 0
+		r.isDirectPeer[n.id] = true
 	}
 	if r.config.OnPlan != nil {
 		r.config.OnPlan(layout, r.plan)
@@ -221,18 +221,12 @@ func (r *Router) getRoundTrip(peer ident.NodeID) time.Duration {
 
 // Send transmits frame, or copies it for Flush.
 func (r *Router) Send(destination ident.NodeID, frame []byte) {
-	if r.IsDirect(destination) && !r.needsStream(destination) {
+	if r.IsDirect(destination) {
+		r.streams.EndStream(destination)
 		r.sendDirect(destination, frame)
 	} else {
 		r.streams.Send(destination, frame)
 	}
-}
-
-// needsStream reports that a plain frame for a new partner could overtake one on the earlier path.
-func (r *Router) needsStream(destination ident.NodeID) bool {
-	n := r.getNeighbour(destination)
-	n.keepsStream = n.keepsStream && r.streams.GetRetainedBytes(destination) > 0
-	return n.keepsStream
 }
 
 // deliverData passes on a frame for this node, or the frame of a segment if that is the next one.

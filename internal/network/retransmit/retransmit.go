@@ -39,7 +39,7 @@ type Config struct {
 	GetElapsed func() time.Duration
 	// GetRoundTrip returns the expected round trip to peer.
 	GetRoundTrip func(peer ident.NodeID) time.Duration
-	// Transmit sends a segment, which it copies. Only Send, Flush and HandlePathChange call it.
+	// Transmit sends a segment, which it copies. Only Send, Flush, HandlePathChange and EndStream call it.
 	Transmit func(peer ident.NodeID, segment []byte)
 	// SelectNextPath reports a timeout. Later segments to peer may take another path.
 	SelectNextPath func(peer ident.NodeID)
@@ -172,6 +172,17 @@ func (s *Set) HandlePathChange(peer ident.NodeID) {
 	default:
 		st.lastRepeated = st.oldestRetained + uint64(st.retained.GetLength()-1)
 		s.repeatFrames(st)
+	}
+}
+
+// EndStream repeats the unacknowledged frames for peer and forgets them. It precedes a plain frame on the same path, which
+// would otherwise overtake those on an earlier path.
+func (s *Set) EndStream(peer ident.NodeID) {
+	if st := s.streams[peer]; st != nil && st.retained.GetLength() > 0 {
+		s.repeatFrames(st)
+		for st.retained.GetLength() > 0 {
+			s.releaseOldest(st)
+		}
 	}
 }
 

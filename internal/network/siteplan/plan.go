@@ -32,10 +32,15 @@ type Plan struct {
 }
 
 // duties counts the replicas of a node or a machine. A leader is a group's preferred one.
-type duties struct{ coordinatorLeaders, leaders, replicas int }
+type duties struct {
+	// additionNumber is 0 for an initial node, and otherwise rises with each addition. A machine has that of its first node.
+	// An added node comes last, because it may not have started.
+	additionNumber                        int
+	coordinatorLeaders, leaders, replicas int
+}
 
 func compareDuties(left, right duties) int {
-	return cmp.Or(left.coordinatorLeaders-right.coordinatorLeaders, left.leaders-right.leaders, left.replicas-right.replicas)
+	return cmp.Or(left.additionNumber-right.additionNumber, left.coordinatorLeaders-right.coordinatorLeaders, left.leaders-right.leaders, left.replicas-right.replicas)
 }
 
 // New returns the plan of layout. A cluster of at most maxDirectMachines machines has no relay, and neither has a site
@@ -65,6 +70,9 @@ func New(layout *topology.Topology, maxDirectMachines int) Plan {
 // countDuties is indexed by node ID. It reads the initial voters, because all nodes with one version agree on them.
 func countDuties(layout *topology.Topology) []duties {
 	counts := make([]duties, len(layout.Nodes)+1)
+	for index := range counts {
+		counts[index].additionNumber = max(index-len(layout.GetInitial().Nodes), 0)
+	}
 	for index := range layout.Groups {
 		group := &layout.Groups[index]
 		for _, voter := range group.Initial.Voters {
@@ -82,6 +90,7 @@ func countDuties(layout *topology.Topology) []duties {
 // selectCandidates returns the node with the fewest duties on each machine. The machines with the fewest duties come first.
 func selectCandidates(machines [][]ident.NodeID, nodeDuties []duties) (candidates []ident.NodeID) {
 	sumDuties := func(machine []ident.NodeID) (sum duties) {
+		sum.additionNumber = nodeDuties[slices.Min(machine)].additionNumber
 		for _, id := range machine {
 			sum.coordinatorLeaders += nodeDuties[id].coordinatorLeaders
 			sum.leaders += nodeDuties[id].leaders
