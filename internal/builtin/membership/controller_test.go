@@ -213,3 +213,33 @@ func TestCommittedAdditionNeedsNoTransaction(t *testing.T) {
 		}
 	}
 }
+
+// The only node of a site is dead and has substitutes, and the operator has started another node there.
+func TestRemovalAwaitsReplacingMachine(t *testing.T) {
+	c := newFakeCluster(t, "a", "b", "c", "d")
+	c.silences["b1"] = longSilence
+	expectedCount := len(c.layout.ListHostedGroups(c.layout.FindNode("b1").ID))
+	for attemptCount := 0; len(c.layout.ListHostedGroups(c.layout.FindNode("b1").ID)) > 0; attemptCount++ {
+		if attemptCount == 10 {
+			t.Fatal("setup: node b1 has no substitutes")
+		}
+		for index := range c.layout.Groups {
+			c.reconcileGroup(c.layout.Groups[index].ID)
+		}
+	}
+	c.reachGoal(Goal{Change: topology.Change{Kind: topology.ChangeAddNode, Site: "b", Node: "b2"}})
+	// The second step precedes the groups' first reaction to the requests.
+	c.takeStep(newRemovalGoal("b1"))
+	c.takeStep(newRemovalGoal("b1"))
+	c.reachGoal(newRemovalGoal("b1"))
+	rebuilt, err := c.layout.GetInitial().ApplyChanges(c.layout.Changes...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, layout := range map[string]*topology.Topology{"running": c.layout, "rebuilt": rebuilt} {
+		isNoVoter := func(group *topology.Group) bool { return !group.Descriptor.HasVoter(layout.FindNode("b2").ID) }
+		if count := len(slices.DeleteFunc(layout.ListHostedGroups(layout.FindNode("b2").ID), isNoVoter)); count != expectedCount {
+			t.Errorf("node b2 votes in %d groups of the %s cluster, expected %d", count, name, expectedCount)
+		}
+	}
+}

@@ -178,10 +178,12 @@ func (p planner) planRemoval(leaving []ident.NodeID) (result plan, err error) {
 		vacated := slices.IndexFunc(d.Placement, func(id ident.NodeID) bool {
 			return isLeaving(id) || hasLeavingMember && p.isDisplaced(d, id)
 		})
+		// If a substitute has replaced the leaving node, the requested move is all that remains of its replica.
+		isMoving := !p.isConverged(d) && (isInitialVoter || layout.FindSiteIndex(excludeNodes(d.Placement, d.Voters...), first.Site) >= 0)
 		if target := p.selectReplacement(loads, group, vacated, leaving); target != 0 {
 			loads[target-1].addReplica(group)
 			result.moves = append(result.moves, move{group, vacated, target})
-		} else if vacated >= 0 || hasLeavingMember || isInitialVoter && !p.isRecordable(d) {
+		} else if vacated >= 0 || hasLeavingMember || isMoving || isInitialVoter && !p.isRecordable(d) {
 			result.awaited = append(result.awaited, group)
 		} else if isInitialVoter {
 			voters := [topology.ReplicaCount]string(layout.GetNodeNames(d.Voters))
