@@ -61,8 +61,19 @@ func Advance(layout *topology.Topology, nodes Nodes, candidate instance.ID) Prog
 		// Only the first member knows whether a plan for that member is pending.
 		return Progress{WaitReason: s.describeErrors()}
 	default:
-		return Progress{Instance: s.reports[existingIndex].Instance}
+		return s.confirmInstance(existingIndex)
 	}
+}
+
+// confirmInstance returns the instance of the member with the given index, unless another member has another one.
+func (s *step) confirmInstance(index int) Progress {
+	id := s.reports[index].Instance
+	otherIndex := slices.IndexFunc(s.reports, func(report Report) bool { return report.Instance.IsValid() && report.Instance != id })
+	if otherIndex < 0 {
+		return Progress{Instance: id}
+	}
+	return Progress{WaitReason: fmt.Sprintf("node %s has instance %s, and node %s has instance %s; stop the nodes of the one that you give up",
+		s.members[index].Name, id, s.members[otherIndex].Name, s.reports[otherIndex].Instance)}
 }
 
 // step is the state of one call of Advance. Its slices have the same indexes.

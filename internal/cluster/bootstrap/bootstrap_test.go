@@ -3,6 +3,7 @@ package bootstrap
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
@@ -109,6 +110,16 @@ func TestBootstrapChangesNoExistingCluster(t *testing.T) {
 		if progress := Advance(&n.layout, n, firstID); progress != (Progress{Instance: secondID}) || n.requestCount != 4 {
 			t.Errorf("progress = %+v after %d requests, expected the existing instance after 4", progress, n.requestCount)
 		}
+	}
+}
+
+func TestBootstrapNamesNoInstanceBesideAnother(t *testing.T) {
+	n, other := newTestNodes(4), newTestNodes(4)
+	n.requireCreation(t)
+	Advance(&other.layout, other, firstID)
+	n.lifecycles[0] = other.lifecycles[0]
+	if progress := Advance(&n.layout, n, firstID); !strings.Contains(progress.WaitReason, secondID.String()) {
+		t.Errorf("progress = %+v, expected a wait that names instance %s", progress, secondID)
 	}
 }
 
