@@ -32,15 +32,18 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 		defer n.Config.Wake()
 		return recovery.Report{}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
 	case step.Freezes:
-		running, err := n.Engine.buildReport(state)
-		if err != nil {
-			// Unless this process has frozen the directory, no replica counts as recovered.
-			running, _ = n.Cache.FindReport(state)
+		// Unless this process freezes the directory, no replica counts as recovered.
+		if running, err := n.Engine.buildReport(state); err == nil && state.Phase == generation.PhaseActive {
+			if err := n.Config.Lifecycle.Freeze(); err != nil {
+				return recovery.Report{}, err
+			}
+			running.State = n.Config.Lifecycle.GetState()
+			n.Cache.StoreRunningReport(running)
 		}
 		if err := n.Freeze(); err != nil {
 			return recovery.Report{}, err
 		}
-		return n.readStoredReport(running)
+		return n.getStoredReport()
 	case state.Phase == generation.PhaseActive:
 		report, err := n.Engine.buildReport(state)
 		// An empty node joins a generation without a restart, so the caller must not wait for one.
@@ -49,14 +52,15 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 		}
 		return report, err
 	default:
-		if report, isFound := n.Cache.FindReport(state); isFound {
-			return report, nil
-		}
-		return n.readStoredReport(recovery.Report{})
+		return n.getStoredReport()
 	}
 }
 
-func (n RecoveryNode) readStoredReport(running recovery.Report) (report recovery.Report, err error) {
+// getStoredReport replays the log unless the cache has its report.
+func (n RecoveryNode) getStoredReport() (report recovery.Report, err error) {
+	if report, isFound := n.Cache.FindReport(n.Config.Lifecycle.GetState()); isFound {
+		return report, nil
+	}
 	err = n.WithStorage(func(log storage.Log, store storage.Store) error {
 		config, state := n.Config, n.Config.Lifecycle.GetState()
 		config.Log, config.Store = log, store
@@ -69,7 +73,6 @@ func (n RecoveryNode) readStoredReport(running recovery.Report) (report recovery
 		return err
 	})
 	if err == nil {
-		report.CopyRecoveryStates(running)
 		n.Cache.StoreReport(report)
 	}
 	return report, err

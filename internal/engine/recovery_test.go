@@ -2,11 +2,14 @@ package engine
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"runtime"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
@@ -37,5 +40,39 @@ func TestJoinDuringRecoveryStepNeedsNoRestart(t *testing.T) {
 	}
 	if err := <-stepError; err != nil || report.State.Generation != member.Generation {
 		t.Errorf("RunStep = generation %s, error %v; expected generation %s", report.State.Generation, err, member.Generation)
+	}
+}
+
+// The first command's timeout ends after the freeze, and before the replay of the log.
+func TestRepeatedFreezeForgetsRecoveryStates(t *testing.T) {
+	c := startLockstepCluster(t, protocol.NewSettings())
+	e, replayCount, freezeErr := c.engines[0], 0, context.DeadlineExceeded
+	running, err := e.buildReport(e.lifecycle.GetState())
+	if err != nil || !running.Groups[0].Replica.IsRecovered {
+		t.Fatalf("setup: the replica is %+v, and the error is %v", running.Groups[0].Replica, err)
+	}
+	node := RecoveryNode{Engine: e, Cache: &recovery.ReportCache{},
+		Config: Config{Topology: e.topology, Self: e.self, Settings: e.settings, Clock: &c.source, Lifecycle: e.lifecycle},
+		Freeze: func() error { return errors.Join(e.lifecycle.Freeze(), freezeErr) },
+		WithStorage: func(use func(storage.Log, storage.Store) error) error {
+			replayCount++
+			disk := c.disks[0].Clone()
+			return use(disk.GetLog(), disk.GetStore())
+		}}
+	if _, err := node.RunStep(recovery.Step{Freezes: true}); !errors.Is(err, freezeErr) {
+		t.Fatalf("setup: the error is %v", err)
+	}
+	e.Close()
+	if node.Engine, err = c.newEngine(1); err != nil || !node.Engine.IsStandby() {
+		t.Fatalf("setup: no standby has started, and the error is %v", err)
+	}
+	freezeErr = nil
+	for _, step := range []recovery.Step{{}, {Freezes: true}, {Freezes: true}} {
+		if report, err := node.RunStep(step); err != nil || !report.Groups[0].Replica.IsRecovered {
+			t.Fatalf("step %+v has the error %v, or its replica is not recovered", step, err)
+		}
+	}
+	if replayCount != 1 {
+		t.Errorf("replayCount = %d, expected 1", replayCount)
 	}
 }
