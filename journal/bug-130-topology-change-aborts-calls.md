@@ -34,4 +34,6 @@ A site with fewer than three initial machines takes its first added ones as rela
 
 ## Tests
 
-internal/simulation/relaychange_test.go has a test for each row, and a mutant for each cause.
+internal/simulation/relaychange_test.go has a test for each row. With the repeat alone, its first row passes too, because a source now keeps its path until a new one works.
+A source that restarts has no such path, so the order of relays stays, and `TestUnstartedNodesEnterPlan` in internal/network/siteplan checks it. Each cause has a mutant.
+On 65 real processes, three `add-node` commands aborted no hold, and the slowest of 101 bookings took 0.41 s.

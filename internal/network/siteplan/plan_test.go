@@ -89,3 +89,19 @@ func TestRevisionNamesOnlyMembersOfItsSite(t *testing.T) {
 		t.Errorf("relays = %v, expected %v", actual, expected)
 	}
 }
+
+func TestUnstartedNodesEnterPlan(t *testing.T) {
+	layout := buildTopology(t, 8, 8, 8)
+	expected := New(layout, 0)
+	// The first address is that of an initial machine.
+	for _, address := range []string{"3:1", "a:1", "b:1", "c:1", "d:1", "e:1"} {
+		var err error
+		if layout, err = layout.ApplyChanges(topology.Change{Kind: topology.ChangeAddNode, Site: "0", Node: address, PeerAddress: address}); err != nil {
+			t.Fatal(err)
+		}
+		if plan := New(layout, 0); !slices.Equal(plan.GetRelays(0), expected.GetRelays(0)) || !slices.Equal(plan.GetStandbys(0), expected.GetStandbys(0)) {
+			t.Fatalf("after node %s, the relays are %v and the standbys %v, expected %v and %v",
+				address, plan.GetRelays(0), plan.GetStandbys(0), expected.GetRelays(0), expected.GetStandbys(0))
+		}
+	}
+}
