@@ -205,6 +205,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Cursors and clients kept timestamps that a forced recovery had taken back](bug-118-timestamps-after-recovery.md)
 - [A forced recovery left the shards with different states of a restore](bug-119-restore-across-recovery.md)
 - [Emptied nodes formed a new cluster while the nodes with the data were down](bug-12-new-instance-beside-data.md)
+- [Two old disks left half a transaction](bug-120-two-old-disks.md)
 - [Two truncated logs served with none of their commits](bug-121-truncated-logs.md)
 - [Old disks kept serving beside the added node that had the evidence](bug-122-unknown-node-gives-no-evidence.md)
 - [`check-archive` passed although a file was missing](bug-123-missing-archive-file.md)
@@ -214,6 +215,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A restart waited for a dead node without replicas](bug-127-restart-waits-for-dead-node.md)
 - [`status` was slow in a large cluster, and advised needless recoveries](bug-128-slow-status.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
+- [A change of the topology aborted relayed calls](bug-130-topology-change-aborts-calls.md)
 - [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
@@ -234,6 +236,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
 - [`status` was healthy while no disk wrote](bug-156-status-hides-stalled-disks.md)
+- [`remove-node` returned before the new machine had its replicas](bug-157-remove-node-returns-early.md)
 - [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)
 - [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
 - [A benchmark met its cleanup target without any orphan](bug-160-cleanup-without-orphans.md)
@@ -492,5 +495,13 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An invalid tombstone, and blocked timers](suspicion-24-tombstone-and-blocked-timers.md)
 - [Three suspicions about credentials](suspicion-25-credentials.md)
 - [A timed-out call did not name the record that it waited for](suspicion-26-call-timeout-omits-record.md)
+- [`bootstrap` reported a cluster that it could not complete](suspicion-bootstrap-reports-existing-cluster.md)
+- [A clone of a machine's memory votes as the same process](suspicion-cloned-memory.md)
+- [The lock table's property test once reported another escrow bound](suspicion-escrow-bound.md)
+- [Each interim leader started a new wait for the owner](suspicion-interim-leaders-restart-wait.md)
+- [A record that was wrong before it was written is served until the next digest](suspicion-record-wrong-before-write.md)
+- [A repeated `recover` replayed every log, and forgot which replicas were current](suspicion-repeated-recovery-forgets-states.md)
+- [A suspension notifies every root in one step](suspicion-suspension-stalls-owner.md)
+- [The owner and the interim leader wait on different clocks](suspicion-suspension-uses-fence-clock.md)
 
 <!-- Generated by `go run ./tools/docgen`. Do not edit. -->

@@ -90,7 +90,10 @@ func countDuties(layout *topology.Topology) []duties {
 // selectCandidates returns the node with the fewest duties on each machine. The machines with the fewest duties come first.
 func selectCandidates(machines [][]ident.NodeID, nodeDuties []duties) (candidates []ident.NodeID) {
 	sumDuties := func(machine []ident.NodeID) (sum duties) {
-		sum.additionNumber = nodeDuties[slices.Min(machine)].additionNumber
+		// In a smaller site every machine has a relay.
+		if len(machines) > RelaysPerSite {
+			sum.additionNumber = nodeDuties[slices.Min(machine)].additionNumber
+		}
 		for _, id := range machine {
 			sum.coordinatorLeaders += nodeDuties[id].coordinatorLeaders
 			sum.leaders += nodeDuties[id].leaders
