@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -43,7 +45,7 @@ func (s *scenario) getGapReport(shard ident.GroupID) gap.Report {
 }
 
 // requireGap fails unless the gap of shardID for coordinator A has an accepted loss and causes, covers a commit at
-// timestamp, and has writes.
+// timestamp, and has writes. A gap for another coordinator must have only the accepted loss.
 func (s *scenario) requireGap(shardID ident.GroupID, causes gap.Causes, timestamp clock.Timestamp, writes ...string) gap.Gap {
 	s.t.Helper()
 	report := s.getGapReport(shardID)
@@ -51,6 +53,11 @@ func (s *scenario) requireGap(shardID ident.GroupID, causes gap.Causes, timestam
 	if len(report.Gaps) == 0 || report.Gaps[0].Causes != causes || !report.Gaps[0].Contains(coordinatorA, timestamp) {
 		s.t.Fatalf("shard %d has the gaps %+v, expected one with the causes %v around %d",
 			shardID, report.Gaps, causes.ListNames(), timestamp)
+	}
+	for _, other := range report.Gaps[1:] {
+		if other.Coordinator == coordinatorA || other.Causes != gap.AcceptedLoss {
+			s.t.Fatalf("shard %d has the further gap %+v, expected only an accepted loss of another coordinator", shardID, other)
+		}
 	}
 	var exported []string
 	err := shard.ExportIntents(func(item inspection.ExportedItem) error {
@@ -204,6 +211,56 @@ func TestCommitFindsNoIntent(t *testing.T) {
 			s.requireCommittedValue(1, keptRecords...)
 		})
 	}
+}
+
+// As in TestCommitFindsNoIntent, but Y has an old disk that the plan assumes to be current, so it records no gap itself.
+func TestCommitFindsNoIntentOnAssumedDisk(t *testing.T) {
+	for name, keptRecords := range map[string][]record{"no intent": {y}, "incomplete intent": {y, x2}} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t)
+			writer := s.beginRoot(nodeA)
+			writer.writeRecords(1, keptRecords...)
+			s.runFor(deliveryDelay)
+			rollBack := s.cloneDisks(nodeY)
+			s.partitionNode(nodeZ, nodeX, nodeY)
+			writer.writeRecords(1, x)
+			s.partitionNode(nodeX, nodeA)
+			timestamp := writer.commitTransaction().Timestamp
+			s.crashNode(nodeX)
+			rollBack()
+			s.restoreLinks()
+			s.applyWithoutEvidence(nodeX)
+			gaps := s.getGapReport(shardX).Gaps
+			s.requireCommittedValue(0, x)
+			s.requireCommittedValue(1, keptRecords...)
+			var violation error
+			if len(gaps) != 1 || gaps[0].Causes != gap.LostIntents || !gaps[0].Contains(coordinatorA, timestamp) {
+				violation = fmt.Errorf("shard X has the gaps %+v, expected lost intents around %d", gaps, timestamp)
+			}
+			if slices.Contains(keptRecords, x2) {
+				knownbug.ExpectFailure(t, "assumed-disk-hides-incomplete-intent", violation)
+			} else if violation != nil {
+				t.Fatal(violation)
+			}
+		})
+	}
+}
+
+// applyWithoutEvidence runs recover --apply as if only the node lost had stored evidence.
+func (s *scenario) applyWithoutEvidence(lost ident.NodeID) {
+	s.t.Helper()
+	gateway := s.cluster.GetNode(nodeP)
+	request := recovery.Request{Lost: []ident.NodeID{lost}, AllowsApply: true}
+	result, err := recovery.Run(gateway.GetEngine().GetTopology(), request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+		answers := gateway.BroadcastRecoveryStep(nodes, step)
+		for _, answer := range answers {
+			for index := range answer.Report.Groups {
+				answer.Report.Groups[index].Evidence = nil
+			}
+		}
+		return answers
+	})
+	s.requireSetup(result.IsApplied, "the plan %+v is refused: %v", result.Plan, err)
 }
 
 // A session votes only at its commit, so the recovered shard has a write that is not prepared when the commit arrives.

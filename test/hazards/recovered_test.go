@@ -125,9 +125,17 @@ func TestLaterGenerationDeletesLastCopy(t *testing.T) {
 
 // Z returns to a disk that is frozen for the plan, or that has its two voters, after the group has moved on.
 func TestOldSourceLeads(t *testing.T) {
-	for name, isFrozen := range map[string]bool{"frozen": true, "recovered": false} {
+	for name, test := range map[string]struct {
+		isFrozen bool
+		request  recovery.Request
+	}{
+		"frozen with accepted loss":    {true, recovery.Request{AcceptsLoss: true}},
+		"recovered with accepted loss": {false, recovery.Request{AcceptsLoss: true}},
+		"frozen with apply":            {true, recovery.Request{AllowsApply: true}},
+		"recovered with apply":         {false, recovery.Request{AllowsApply: true}},
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSourceScenario(t)
+			s, isFrozen := newSourceScenario(t), test.isFrozen
 			source := s.cluster.GetNode(nodeZ)
 			s.requireSetup(source.Freeze() == nil, "Z is not frozen")
 			rollBack := s.cloneDisks(nodeZ)
@@ -140,13 +148,19 @@ func TestOldSourceLeads(t *testing.T) {
 			s.runFor(progressTimeout)
 			s.commitWriter(x2)
 			rollBack()
-			result, err := s.cluster.GetNode(nodeA).Recover(recovery.Request{AcceptsLoss: true})
-			s.requireSetup(err == nil && result.IsApplied == isFrozen, "the command has the result %+v: %v", result, err)
+			result, err := s.cluster.GetNode(nodeA).Recover(test.request)
+			s.requireSetup(err == nil && result.IsApplied == (isFrozen && test.request.AcceptsLoss), "the command has the result %+v: %v", result, err)
 			s.partitionNode(nodeZ, nodeA, nodeB, nodeX, nodeY, nodeP, nodeQ)
 			if s.runUntil(2*progressTimeout, func() bool { return s.getReplica(nodeZ).Leader == nodeZ }) {
 				t.Fatal("Z leads with its old disk")
 			}
 			s.restoreLinks()
+			if isFrozen && !result.IsApplied {
+				// --apply has refused the plan, which may lose commits, so Z is still frozen.
+				s.runFor(stepTimeout)
+				result, err = s.cluster.GetNode(nodeA).Recover(recovery.Request{AcceptsLoss: true})
+				s.requireSetup(err == nil && result.IsApplied, "the second command has the result %+v: %v", result, err)
+			}
 			s.waitUntilSettled()
 			s.requireCommittedValue(1, x, x2)
 		})

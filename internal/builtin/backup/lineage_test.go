@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 func TestSuccessorOfBackupWithoutAnInstance(t *testing.T) {
@@ -27,6 +29,17 @@ func TestSuccessorOfBackupWithoutAnInstance(t *testing.T) {
 			t.Errorf("%s: CheckSuccessor returned %v, expected acceptance %t", name, err, test.isAccepted)
 		}
 	}
+}
+
+// The nodes of previous are lost. The others have never met them since, and so have recovered with the same counter.
+func TestSuccessorWithEqualGenerationCounter(t *testing.T) {
+	previous := Header{ID: "previous", Instance: 7, Generation: 1, GenerationNonce: 3, Timestamp: 50, CreatedAt: time.Unix(50, 0)}
+	next := Header{ID: "next", Instance: 7, Generation: 2, GenerationNonce: 5, Timestamp: 60, CreatedAt: time.Unix(60, 0)}
+	if err := next.CheckSuccessor(previous); err != nil {
+		t.Fatalf("setup: a higher counter is refused: %v", err)
+	}
+	next.Generation = previous.Generation
+	knownbug.ExpectFailure(t, "equal-counter-refuses-backups", next.CheckSuccessor(previous))
 }
 
 func TestSuccessorOfClusterWhoseClockWasAhead(t *testing.T) {

@@ -197,6 +197,23 @@ func TestAcknowledgementRevealsUnknownLoss(t *testing.T) {
 	r.requireGap(gap.LostCommits, timestamp+1)
 }
 
+// A transaction of the new generation prepares and commits during the check.
+func TestCommitOfRecoveredGenerationMakesNoGap(t *testing.T) {
+	r := newTestReplica(t, nil)
+	r.BecomeLeader(1)
+	r.recoverGroup(r.group, 0)
+	r.prepareWrite()
+	r.commitProposals()
+	if report, _ := r.GetGapReport(); report.IsComplete {
+		t.Fatal("setup: the check has ended before the commit")
+	}
+	commit := protocol.Commit{Term: testID.Term, Sequence: testID.Sequence, Timestamp: r.node.Clock.Tick()}
+	r.sendRecoveredOutcomes(protocol.Outcomes{Term: testID.Term, IsFromLeader: true, Commits: []protocol.Commit{commit}})
+	if report, _ := r.GetGapReport(); !report.IsComplete || len(report.Gaps) > 0 {
+		t.Fatalf("the report is %+v, expected a complete one without gaps", report)
+	}
+}
+
 // The coordinator repeats a commit that the shard has installed during the check.
 func TestRepeatedCommitMakesNoGap(t *testing.T) {
 	r := newTestReplica(t, nil)
