@@ -14,6 +14,13 @@ The first version had two faults, which more cases of the test showed. A `Wait` 
 that it follows a timeout, and the engine's own rule counts the operation before the abort is answered. Also, a child that learned of its abort from an operation sent no `Abort`, and so did not wait for its calls to be quiesced.
 Its parent's commit was then refused in 4 of 20 runs.
 
+**A regression,** found by a model-labelled tester. The coordinator took every ended subtransaction for an orphan. A JSON child's `timeoutMs` interrupted a service's required debit, and the credit committed alone in 3 of 3 runs.
+The default is now the opposite: the coordinator reports an orphan, and ignores its abort of the transaction, only if a client has aborted or cancelled it or an ancestor, other than after a timeout.
+The child's timeout also has the reason `deadline_exceeded`, so the engine counts the operation before it answers. The reason alone would have left every other cause unsafe (`TestChildTimeoutHidesRequiredFailure`).
+
+The same tester's orphan learned of its abort from a `Cancel`, took that for its own failure, and aborted its owner. That answer now reports the orphan too (`TestFailedRequestOfOrphanAbortsOwner`).
+After a refused `Commit` it still aborts its owner, which is the known issue `orphan-commit-aborts-owner`. A timeout that interrupts a required operation inside a called procedure may not count, as before; the manual now says so.
+
 **The renewal.** A `Commit` with an ended context sent nothing and left the session open, but removed it from the renewer. Now only an outcome, known or unknown, does that.
 
 **Cost.** One more value of `Outcome` and two more arguments of an abort. A subtransaction's context ends one round trip later.

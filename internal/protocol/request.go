@@ -151,7 +151,8 @@ const (
 	OutcomeAborted
 	// OutcomeRecorded accompanies an error that is final: only its record has committed (rule N5).
 	OutcomeRecorded
-	// OutcomeChildAborted accompanies the error of an operation whose Handle has aborted, in an open transaction.
+	// OutcomeChildAborted accompanies the error of an operation or a RequestCancelChild whose Handle a client has
+	// aborted or cancelled, other than after a timeout, in an open transaction.
 	OutcomeChildAborted
 )
 

@@ -24,11 +24,17 @@ func (a *Activity) endHandle(request *protocol.Request, respond func(protocol.Re
 	switch {
 	case request.Kind != protocol.RequestAbort || scope != protocol.AbortTopLevel && scope != protocol.AbortTopLevelUnlessAborted:
 		a.commitOrAbort(request, respond)
-	case a.hasAborted() && (scope != protocol.AbortTopLevel || a.endedBy != protocol.RequestAbort):
+	case a.isDiscardedByClient() && (scope != protocol.AbortTopLevel || a.endedBy != protocol.RequestAbort):
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
 		a.tree.top.commitOrAbort(request, respond)
 	}
+}
+
+// isDiscardedByClient reports whether a client has aborted or cancelled the subtransaction a or one around it, other
+// than after a timeout. After any other end of a, the failure of its required operation counts.
+func (a *Activity) isDiscardedByClient() bool {
+	return a.self != nil && (a.err == errClientAborted || a.err == nesting.ErrCanceled || a.self.err == nesting.ErrCanceled || a.self.parent.isDiscardedByClient())
 }
 
 // commitOrAbort commits or aborts a, and responds with its outcome. A repeat gets the same outcome.

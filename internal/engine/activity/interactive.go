@@ -134,7 +134,7 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 		}
 		if response.Age = t.age; t.state == rootAborting || (t.state == rootEnded && t.top.err != nil) {
 			response.Outcome = protocol.OutcomeAborted
-		} else if response.Err != nil && isOperation(request.Kind) && a.self != nil && a.hasAborted() {
+		} else if response.Err != nil && isOperation(request.Kind) && a.isDiscardedByClient() {
 			response.Outcome = protocol.OutcomeChildAborted
 		}
 		isAlive := response.Outcome == protocol.OutcomeOpen || response.Outcome == protocol.OutcomeCommitted && t.state != rootEnded
@@ -188,7 +188,11 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	case protocol.RequestEmit:
 		respond(protocol.Response{Err: a.addEvent(request.Arguments)})
 	case protocol.RequestCancelChild:
-		done(t.session.cancelable.cancelChild(a, request.ChildID, string(request.Arguments) == protocol.CancelUnread))
+		response := t.session.cancelable.cancelChild(a, request.ChildID, string(request.Arguments) == protocol.CancelUnread)
+		if response.Err != nil && a.isDiscardedByClient() {
+			response.Outcome = protocol.OutcomeChildAborted
+		}
+		done(response)
 	case protocol.RequestGetOutcome:
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
@@ -260,7 +264,7 @@ func (c *Child) awaitResult(onDone func()) Ticket {
 type childTimeout Child
 
 func (c *childTimeout) HandleTimer() {
-	cause := txerror.New(txerror.Expired, "subtransaction %s reached its timeout", c.local.getID())
+	cause := txerror.NewTimeout(txerror.Expired, "subtransaction %s reached its timeout", c.local.getID())
 	c.local.fenceActivity(appendWait(cause, c.local.describeWait()))
 }
 

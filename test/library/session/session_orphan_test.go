@@ -3,12 +3,17 @@ package session_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 	"github.com/galloway-freight/fencetx/test/library/fixture"
 )
@@ -161,4 +166,69 @@ func testOwnAbortHidesRequiredFailure(t *testing.T) {
 	fixture.CheckError(t, service.Add(ctx, key, 1, 0, 9, fencetx.Required()), fencetx.ErrUnavailable)
 	_, err := owner.Commit(ctx)
 	fixture.CheckError(t, err, fencetx.ErrAborted)
+}
+
+func TestChildTimeoutHidesRequiredFailure(t *testing.T) {
+	virtualtest.Run(t, testChildTimeoutHidesRequiredFailure)
+}
+
+// testChildTimeoutHidesRequiredFailure begins a child with timeout_ms, which passes during or before a required Add.
+func testChildTimeoutHidesRequiredFailure(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	httpClient := &http.Client{Transport: virtualtest.NewTransport(t)}
+	client, service := cluster.Dial(0), rpc.NewTransactionServiceClient(httpClient, cluster.GetURL(0))
+	for _, delay := range []time.Duration{0, 2 * lockWaitTime} {
+		virtualtest.RunStep(t, delay.String(), func(t *testing.T) {
+			_, key, _ := fixture.NewKeys(t)
+			blocker := beginWithWrite(ctx, t, client, key)
+			owner, err := service.Begin(ctx, connect.NewRequest(&rpc.BeginRequest{}))
+			fixture.RequireNoError(t, err)
+			request := &rpc.BeginChildRequest{Handle: owner.Msg.Handle, TimeoutMs: uint32(lockWaitTime.Milliseconds())}
+			child, err := service.BeginChild(ctx, connect.NewRequest(request))
+			fixture.RequireNoError(t, err)
+			time.Sleep(delay)
+			holder := resumeSession(t, client, fencetx.Handle(child.Msg.Handle))
+			fixture.CheckError(t, holder.Add(ctx, key, -1, 0, 9, fencetx.Required()), fencetx.ErrExpired)
+			fixture.RequireNoError(t, holder.Abort(ctx))
+			if _, err := service.Commit(ctx, connect.NewRequest(&rpc.CommitRequest{Handle: owner.Msg.Handle})); err == nil {
+				t.Error("the transaction committed without its required Add")
+			}
+			fixture.RequireNoError(t, blocker.Abort(ctx))
+		})
+	}
+}
+
+func TestFailedRequestOfOrphanAbortsOwner(t *testing.T) {
+	virtualtest.Run(t, testFailedRequestOfOrphanAbortsOwner)
+}
+
+// testFailedRequestOfOrphanAbortsOwner lets an orphan learn of its abort from a request that is not an operation.
+func testFailedRequestOfOrphanAbortsOwner(t *testing.T) {
+	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+	client := cluster.Dial(0)
+	for _, request := range []string{"Cancel", "Commit"} {
+		virtualtest.RunStep(t, request, func(t *testing.T) {
+			first, second, _ := fixture.NewKeys(t)
+			owner := beginWithWrite(ctx, t, client, first)
+			child := beginChildSession(ctx, t, owner)
+			service := resumeSession(t, client, child.GetHandle())
+			sendRequest := func() {
+				_, err := service.Commit(ctx)
+				fixture.CheckError(t, err, fencetx.ErrAborted)
+			}
+			if request == "Cancel" {
+				future := service.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, second, 1) })
+				time.Sleep(time.Second)
+				sendRequest = func() { future.Cancel() }
+			}
+			fixture.RequireNoError(t, child.Abort(ctx))
+			sendRequest()
+			fixture.CheckError(t, service.Add(ctx, second, 1, 0, 9, fencetx.Required()), fencetx.ErrAborted)
+			if _, err := owner.Commit(ctx); request == "Commit" {
+				knownbug.ExpectFailure(t, "orphan-commit-aborts-owner", err)
+			} else {
+				fixture.RequireNoError(t, err)
+			}
+		})
+	}
 }
