@@ -29,6 +29,8 @@ type Plan struct {
 	candidates [][]ident.NodeID
 	// standbys is indexed by site. An element is empty if the site has no relays, or no other nodes.
 	standbys [][]ident.NodeID
+	// machineIndexes is indexed by node ID, and has the index of the node's machine within its site.
+	machineIndexes []int
 }
 
 // duties counts the replicas of a node or a machine. A leader is a group's preferred one.
@@ -57,7 +59,13 @@ func New(layout *topology.Topology, maxDirectMachines int) Plan {
 		return plan
 	}
 	nodeDuties := countDuties(layout)
+	plan.machineIndexes = make([]int, len(layout.Nodes)+1)
 	for site := range layout.Sites {
+		for index, machine := range machines[site] {
+			for _, id := range machine {
+				plan.machineIndexes[id] = index
+			}
+		}
 		if len(machines[site]) > 1 {
 			plan.candidates[site] = selectCandidates(machines[site], nodeDuties)
 			plan.relays[site] = slices.Clip(plan.candidates[site][:min(len(machines[site]), RelaysPerSite)])
@@ -160,25 +168,68 @@ func (p Plan) IsForwarder(site int, id ident.NodeID) bool {
 	return slices.Contains(p.relays[site], id) || slices.Contains(p.standbys[site], id)
 }
 
-// ListStandbyPaths returns the paths that frames take after those of ListPaths have failed. A site without standbys uses
-// its relays, and two such sites use all their other pairs.
-func (p Plan) ListStandbyPaths(from, to int) (paths []Path) {
+// ListStandbyPaths returns the paths that frames take after those of ListPaths have failed. The opposite direction has the
+// same nodes. No two dead machines interrupt all paths of both kinds, unless they are a whole site.
+func (p Plan) ListStandbyPaths(from, to int) []Path {
+	if !p.HasPaths(from, to) {
+		return nil
+	}
+	if from > to {
+		paths := p.ListStandbyPaths(to, from)
+		for index, path := range paths {
+			paths[index] = Path{Egress: path.Ingress, Ingress: path.Egress}
+		}
+		return paths
+	}
+	paths := p.ListPaths(from, to)
+	regularCount := len(paths)
+	for _, path := range p.pairStandbys(from, to) {
+		if !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	return p.addRedundantPaths(paths, from, to)[regularCount:]
+}
+
+// pairStandbys requires from < to. A site without standbys uses its relays, and two such sites use all their pairs.
+func (p Plan) pairStandbys(from, to int) (paths []Path) {
 	egresses, ingresses := p.standbys[from], p.standbys[to]
 	switch {
-	case !p.HasPaths(from, to):
-	case len(egresses) > 0 && len(ingresses) > 0:
-		paths = pairNodes(egresses, ingresses, from+to)
-	case len(egresses) > 0:
-		paths = pairNodes(egresses, p.relays[to], from+to)
-	case len(ingresses) > 0:
-		paths = pairNodes(p.relays[from], ingresses, from+to)
-	default:
+	case len(egresses) == 0 && len(ingresses) == 0:
 		for _, egress := range p.relays[from] {
 			paths = append(paths, pairNodes([]ident.NodeID{egress}, p.relays[to], from+to)...)
 		}
+		return paths
+	case len(egresses) == 0:
+		egresses = p.relays[from]
+	case len(ingresses) == 0:
+		ingresses = p.relays[to]
 	}
-	regular := p.ListPaths(from, to)
-	return slices.DeleteFunc(paths, func(path Path) bool { return slices.Contains(regular, path) })
+	if len(p.candidates[from]) == 2 && len(p.candidates[to]) == 2 {
+		// The standbys share the machines of the relays. The rotation selects the two pairs of machines without a regular path.
+		ingresses = slices.Concat(ingresses[1:], ingresses[:1])
+	}
+	return pairNodes(egresses, ingresses, from+to)
+}
+
+// addRedundantPaths appends a path for each pair of machines, one at each site, whose failure would interrupt all of paths.
+// Only a site with two relays has such a pair.
+func (p Plan) addRedundantPaths(paths []Path, from, to int) []Path {
+	egresses, ingresses := slices.Concat(p.standbys[from], p.relays[from]), slices.Concat(p.standbys[to], p.relays[to])
+	for _, deadEgress := range p.relays[from] {
+		for _, deadIngress := range p.relays[to] {
+			isLiveEgress := func(id ident.NodeID) bool { return p.machineIndexes[id] != p.machineIndexes[deadEgress] }
+			isLiveIngress := func(id ident.NodeID) bool { return p.machineIndexes[id] != p.machineIndexes[deadIngress] }
+			if slices.ContainsFunc(paths, func(path Path) bool { return isLiveEgress(path.Egress) && isLiveIngress(path.Ingress) }) {
+				continue
+			}
+			egressIndex, ingressIndex := slices.IndexFunc(egresses, isLiveEgress), slices.IndexFunc(ingresses, isLiveIngress)
+			if egressIndex >= 0 && ingressIndex >= 0 {
+				paths = append(paths, Path{Egress: egresses[egressIndex], Ingress: ingresses[ingressIndex]})
+			}
+		}
+	}
+	return paths
 }
 
 // pairNodes returns paths that use every node, from the nodes at offset on.

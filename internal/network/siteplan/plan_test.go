@@ -12,13 +12,24 @@ import (
 
 // buildTopology gives each machine a shard and three nodes.
 func buildTopology(t *testing.T, machineCounts ...int) *topology.Topology {
+	var nodeCounts [][]int
+	for _, machineCount := range machineCounts {
+		nodeCounts = append(nodeCounts, slices.Repeat([]int{3}, machineCount))
+	}
+	return buildTopologyFromNodeCounts(t, nodeCounts...)
+}
+
+// buildTopologyFromNodeCounts gives each machine a shard. nodeCounts is indexed by site and machine.
+func buildTopologyFromNodeCounts(t *testing.T, nodeCounts ...[]int) *topology.Topology {
 	var sites []topology.SiteSpec
-	for index, machineCount := range machineCounts {
-		site := topology.SiteSpec{Name: fmt.Sprint(index), ShardCount: machineCount,
-			CoordinatorCount: topology.GetDefaultCoordinatorCount(machineCount)}
-		for number := range 3 * machineCount {
-			site.Nodes = append(site.Nodes, fmt.Sprint(index, "-", number))
-			site.Machines = append(site.Machines, fmt.Sprint(number/3))
+	for index, machines := range nodeCounts {
+		site := topology.SiteSpec{Name: fmt.Sprint(index), ShardCount: len(machines),
+			CoordinatorCount: topology.GetDefaultCoordinatorCount(len(machines))}
+		for machineIndex, nodeCount := range machines {
+			for range nodeCount {
+				site.Nodes = append(site.Nodes, fmt.Sprint(index, "-", len(site.Nodes)))
+				site.Machines = append(site.Machines, fmt.Sprint(machineIndex))
+			}
 		}
 		sites = append(sites, site)
 	}
@@ -53,14 +64,64 @@ func TestPathsAreSymmetricAndSpreadOverTheRelays(t *testing.T) {
 	firstRelays := map[ident.NodeID]bool{}
 	for site := 1; site <= 3; site++ {
 		paths, reverse := plan.ListPaths(0, site), plan.ListPaths(site, 0)
-		isReverse := func(left, right Path) bool { return left == Path{Egress: right.Ingress, Ingress: right.Egress} }
-		if len(paths) != RelaysPerSite || !slices.EqualFunc(paths, reverse, isReverse) {
+		if len(paths) != RelaysPerSite || !slices.EqualFunc(paths, reverse, isReversePath) {
 			t.Fatalf("the paths to site %d are %v, and back %v", site, paths, reverse)
 		}
 		firstRelays[paths[0].Egress] = true
 	}
 	if len(firstRelays) != RelaysPerSite {
 		t.Errorf("the first paths use the relays %v, expected %d", firstRelays, RelaysPerSite)
+	}
+}
+
+func isReversePath(left, right Path) bool {
+	return left == Path{Egress: right.Ingress, Ingress: right.Egress}
+}
+
+func TestTwoDeadMachinesDisconnectNoSites(t *testing.T) {
+	shapes := [][]int{{1, 1}, {2, 1}, {1, 3}, {2, 2}, {3, 3}, {1, 1, 1}, {1, 2, 1}, {2, 2, 2}, {1, 1, 1, 1}, {2, 2, 2, 2}, {3, 3, 3, 3, 3}}
+	// With an odd len(shapes), six copies give each pair of shapes both orders and every offset modulo 2 and 3.
+	layout := buildTopologyFromNodeCounts(t, slices.Repeat(shapes, 6)...)
+	plan := New(layout, 0)
+	checkPairsOfDeadMachines(t, layout, plan)
+	var revisions Revisions
+	for site := range layout.Sites {
+		relays := slices.Concat(plan.ListCandidates(layout, site), plan.GetRelays(site))[:len(plan.GetRelays(site))]
+		slices.Reverse(relays)
+		revisions.Revise(site, relays[0], relays)
+	}
+	checkPairsOfDeadMachines(t, layout, plan.ApplyRevisions(layout, &revisions))
+}
+
+// checkPairsOfDeadMachines requires symmetric paths, of which one survives any two dead machines that are not a whole site.
+func checkPairsOfDeadMachines(t *testing.T, layout *topology.Topology, plan Plan) {
+	t.Helper()
+	for from := range layout.Sites {
+		for to := range from {
+			if paths, reverse := plan.ListStandbyPaths(from, to), plan.ListStandbyPaths(to, from); !slices.EqualFunc(paths, reverse, isReversePath) {
+				t.Fatalf("the standby paths from site %d to site %d are %v, and back %v", from, to, paths, reverse)
+			}
+			paths := slices.Concat(plan.ListPaths(from, to), plan.ListStandbyPaths(from, to))
+			machines := slices.Concat(layout.ListMachines(from), layout.ListMachines(to))
+			for index, machine := range machines {
+				for _, otherMachine := range machines[:index] {
+					deadNodes := slices.Concat(machine, otherMachine)
+					isLive := func(id ident.NodeID) bool { return !slices.Contains(deadNodes, id) }
+					hasLiveNodes := slices.ContainsFunc(layout.Sites[from].Nodes, isLive) && slices.ContainsFunc(layout.Sites[to].Nodes, isLive)
+					if hasLiveNodes && !slices.ContainsFunc(paths, func(path Path) bool { return isLive(path.Egress) && isLive(path.Ingress) }) {
+						t.Fatalf("dead nodes %v interrupt all paths %v from site %d to site %d", deadNodes, paths, from, to)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestSitesOfEqualSizeHaveOnePathPerStandby(t *testing.T) {
+	for machineCount := 2; machineCount <= 5; machineCount++ {
+		if paths := New(buildTopology(t, machineCount, machineCount, machineCount), 0).ListStandbyPaths(0, 1); len(paths) != StandbysPerSite {
+			t.Errorf("machineCount=%d: the standby paths are %v, expected %d", machineCount, paths, StandbysPerSite)
+		}
 	}
 }
 

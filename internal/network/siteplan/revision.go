@@ -91,7 +91,8 @@ func (r *Revisions) Merge(encoded []byte) {
 
 // ApplyRevisions returns p with the revised relays that layout has. It replaces a removed one by a relay of p.
 func (p Plan) ApplyRevisions(layout *topology.Topology, revisions *Revisions) Plan {
-	revised := Plan{relays: slices.Clone(p.relays), candidates: p.candidates, standbys: p.standbys}
+	revised := p
+	revised.relays = slices.Clone(p.relays)
 	for _, known := range revisions.revisions {
 		if known.site >= len(p.relays) || len(p.relays[known.site]) == 0 {
 			continue
