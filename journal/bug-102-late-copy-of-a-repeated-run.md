@@ -37,6 +37,14 @@ Freight does not pay: its request IDs make a late copy harmless, and `GetBooking
 
 **What remains.** A restore's requests have no counter, because its shards accept no other write. An application's own service with the TypeScript policy `idempotent`, and `WithCallerRepeat`, need a request ID; their comments say so.
 A TypeScript `hold` that is repeated after `failureTimeoutMs` can leave a late copy, which takes locks for one deadline, or rejects the booking ID if the hold has been aborted and the stock has gone meanwhile.
+A model-labelled tester reproduced that rejection in 3 of 3 runs with a delay of 3.5 s. It is the known issue `late-hold-rejects-booking` (`TestLateHoldRejectsBooking`). An aborted hold leaves no record, so nothing orders the copies. No option was built:
+
+| Option | Its cost |
+| --- | --- |
+| The client never repeats `hold` after an unknown outcome | Each lost node becomes the caller's `outcome_unknown`, and the caller's own repeat has the same late copy. |
+| `Hold` does not record its rejection | A rejected hold is no longer final, which callers rely on. |
+| `AbortHold` records the ID | A commit for each abort, none for an expired hold, and the record must still let the ID be booked. |
+| `Hold` carries the attempt of rule N17 | The likely fix. It needs a field in the request, a repeat that commits the counter before it holds, and a check of it in the rejection's transaction. |
 
 **Tests.** `TestLateCopyOfRun`, with the mutant `late-copy-ignores-repeat`, and `TestLateCopyOfRepeat` in `test/library/session`; `TestRepeatOfTransactionWaitsForDecision`;
 and "a late copy of an idempotent run does not follow its repeat" in the TypeScript client.
