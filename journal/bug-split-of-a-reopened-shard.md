@@ -8,6 +8,8 @@
 
 **Fix.** The addition also reads the marker of each split's source, so the split waits until the restore has been repeated. Reading every shard's marker would let any unavailable shard block each split.
 
+**Cost.** The addition needs the source's leader. Two tests of lost topology changes commit a split in a partition without it, and failed with the first version of this fix. They build their request by hand, and it now names no source.
+
 **Not tried.** A split that has been added before the recovery, and finishes after it.
 
 **Test.** `TestReopenedShardSplits`, with its mutant.

@@ -77,6 +77,7 @@ func (s *simulation) injectQuorumLoss() {
 	s.cluster.RunFor(evidenceDelay)
 
 	hasSurvivor := s.findSurvivingGroups(failedNodes)
+	lostAt := s.cluster.GetTime()
 	s.runEvent(func() { s.replaceDisks(failedNodes, disks) })
 	s.runEvent(endOutage)
 	w.atomicWriters.isStopped = true
@@ -96,7 +97,7 @@ func (s *simulation) injectQuorumLoss() {
 	s.rejoinLostNodes(nil)
 	s.waitUntilSettled()
 	s.readDurableCounters(2, true, nil)
-	s.checkPartialWrites()
+	s.checkPartialWrites(lostAt, lossyGroups)
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
 		s.faults.counts["recovery_without_loss"]++
 	}

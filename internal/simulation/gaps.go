@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
@@ -28,6 +29,7 @@ type atomicWrite struct {
 	// installedCount is the number of shards that have the counter after the recovery.
 	installedCount int
 	isAcknowledged bool
+	acknowledgedAt time.Duration
 }
 
 func (a *atomicWrite) getName(shard ident.GroupID) string {
@@ -63,13 +65,20 @@ func (w *workload) runAtomicWrite(shards []ident.GroupID) {
 		return writeCounters(a, shards, write.getName, 1)
 	}))
 	if isAcknowledged {
-		last.isAcknowledged = true
+		last.isAcknowledged, last.acknowledgedAt = true, w.cluster.GetTime()
 	}
+}
+
+// mayLeaveNoTrace reports that the disks were lost at lostAt before the commit's evidence was due at any other, and
+// that no plan has accepted a loss in one of its groups. Nothing can then report its absence.
+func (a *atomicWrite) mayLeaveNoTrace(lostAt time.Duration, lossyGroups map[ident.GroupID]bool) bool {
+	isLossy := func(group ident.GroupID) bool { return lossyGroups[group] }
+	return a.acknowledgedAt > lostAt-replicationDelay && !isLossy(a.id.Coordinator) && !slices.ContainsFunc(a.shards, isLossy)
 }
 
 // checkPartialWrites fails unless each transaction that is partly installed, or acknowledged and absent, lies in a gap
 // that one of its shards reports.
-func (s *simulation) checkPartialWrites() {
+func (s *simulation) checkPartialWrites(lostAt time.Duration, lossyGroups map[ident.GroupID]bool) {
 	writers := &s.workload.atomicWriters
 	for _, task := range writers.tasks {
 		s.waitUntil("the end of an atomic writer", task.IsDone)
@@ -81,7 +90,8 @@ func (s *simulation) checkPartialWrites() {
 		return len(reports) == len(s.faults.topology.GetShards(""))
 	})
 	for _, write := range writers.writes {
-		if write.installedCount == 0 && !write.isAcknowledged || write.installedCount == len(write.shards) {
+		mayBeAbsent := !write.isAcknowledged || write.mayLeaveNoTrace(lostAt, lossyGroups)
+		if write.installedCount == 0 && mayBeAbsent || write.installedCount == len(write.shards) {
 			continue
 		}
 		s.faults.counts[map[bool]string{true: "lost_transaction", false: "partial_transaction"}[write.installedCount == 0]]++

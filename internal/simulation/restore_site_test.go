@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/builtin/backup"
+	"github.com/galloway-freight/fencetx/internal/builtin/membership"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -75,7 +76,12 @@ func TestReopenedShardSplits(t *testing.T) {
 		return err
 	})
 	s.RunFor(time.Second)
-	if err := s.proposeSplit(); err == nil || err.Reason != protocol.ReasonRestoreUnfinished {
+	next, applyErr := s.topology.ApplyChanges(s.newSplitChange(4))
+	if applyErr != nil {
+		t.Fatal("setup:", applyErr)
+	}
+	err := s.waitForResponse(s.GetNode(1).Submit(membership.NewCommitRequest(s.topology, next))).Err
+	if err == nil || err.Reason != protocol.ReasonRestoreUnfinished {
 		t.Errorf("error = %v, expected a refusal because of the restore", err)
 	}
 }

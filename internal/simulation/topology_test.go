@@ -30,7 +30,7 @@ func (s *scenario) proposeChangeAt(node ident.NodeID, previous *topology.Topolog
 	if change.Kind == topology.ChangeAddSite && !change.HasCreators() {
 		change.Creators = s.selectCreators(change.ReplicaSites)
 	}
-	arguments := append([]byte{byte(previous.GetVersion())}, topologyrecord.EncodeChanges(append(slices.Clip(previous.Changes), change))...)
+	arguments := append([]byte{byte(previous.GetVersion()), 0}, topologyrecord.EncodeChanges(append(slices.Clip(previous.Changes), change))...)
 	return s.waitForResponse(s.GetNode(node).Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: membership.ProcedureName, Arguments: arguments})).Err
 }
 

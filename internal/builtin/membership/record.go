@@ -27,13 +27,19 @@ const (
 func NewCommitRequest(current, next *topology.Topology) *protocol.Request {
 	var w wire.Writer
 	w.PutUint(uint64(current.GetVersion()))
+	// source is the shard of which next adds a split, or 0.
+	var source ident.GroupID
+	if len(next.Groups) > len(current.Groups) {
+		source = next.Groups[len(current.Groups)].Source
+	}
+	w.PutUint32(uint32(source))
 	return &protocol.Request{Kind: protocol.RequestRun, Procedure: ProcedureName, Arguments: append(w.Data, topologyrecord.EncodeChanges(next.Changes)...)}
 }
 
 // RunProcedure executes the transaction that commits a topology.
 func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 	r := wire.Reader{Data: arguments}
-	expectedVersion := r.GetUint()
+	expectedVersion, source := r.GetUint(), ident.GroupID(r.GetUint32())
 	stored, err := a.Access(a.GetContext(), topologyrecord.Shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: topologyrecord.Key})
 	if err != nil {
 		return nil, err
@@ -43,7 +49,7 @@ func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 	if uint64(storedVersion) > expectedVersion {
 		return nil, txerror.New(txerror.Conflict, "the topology has version %d, expected %d", storedVersion, expectedVersion)
 	}
-	if err := checkNoRestore(a, r.Data, int(expectedVersion)); err != nil {
+	if err := checkNoRestore(a, r.Data, int(expectedVersion), source); err != nil {
 		return nil, err
 	}
 	if topologyrecord.DecodeVersion(r.Data) > storedVersion {
@@ -55,17 +61,15 @@ func RunProcedure(a *activity.Activity, arguments []byte) ([]byte, error) {
 
 // checkNoRestore refuses the groups that encodedChanges adds after version during a restore, because a new shard would
 // have no marker. In turn, the transaction that writes the markers reads the topology.
-func checkNoRestore(a *activity.Activity, encodedChanges []byte, version int) error {
+func checkNoRestore(a *activity.Activity, encodedChanges []byte, version int, source ident.GroupID) error {
 	changes, err := topologyrecord.DecodeChanges(encodedChanges)
 	if err != nil || !slices.ContainsFunc(changes[min(version, len(changes)):], topology.Change.AddsGroups) {
 		return err
 	}
 	shards := []ident.GroupID{topologyrecord.Shard}
-	for _, change := range changes[version:] {
+	if source != 0 {
 		// A forced recovery can take a split's source back into a restore that the other shards have finished.
-		if source := a.GetTopology().FindGroup(change.Group); source != nil && change.AddsGroups() {
-			shards = append(shards, source.ID)
-		}
+		shards = append(shards, source)
 	}
 	for _, shard := range slices.Compact(shards) {
 		stored, err := a.Access(a.GetContext(), shard, protocol.Operation{Kind: protocol.OperationGet, Key: protocol.RestoreKey})

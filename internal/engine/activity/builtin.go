@@ -1,7 +1,6 @@
 package activity
 
 import (
-	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
@@ -14,14 +13,6 @@ type Result = nodeapi.Result
 
 // Decoder converts the output of a call.
 type Decoder = nodeapi.Decoder
-
-// GetTopology returns the version by which the node routes the calls of a.
-func (a *Activity) GetTopology() *topology.Topology {
-	r := a.tree.runtime
-	r.mutex.Lock()
-	defer r.unlockEngine()
-	return r.env.Topology
-}
 
 // Builtin implements nodeapi.Activity.
 type Builtin struct{ *Activity }
