@@ -78,6 +78,8 @@ func (c *fakeCluster) RunTransaction(request *protocol.Request) *txerror.Error {
 		return c.commitErr
 	}
 	r := wire.Reader{Data: request.Arguments}
+	// The version and the source of a split precede the changes.
+	r.GetUint()
 	r.GetUint()
 	changes, err := topologyrecord.DecodeChanges(r.Data)
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -138,7 +139,9 @@ func (c *fakeCluster) RunTransaction(request *protocol.Request) *txerror.Error {
 	if int(request.Arguments[0]) != c.layout.GetVersion() {
 		return txerror.New(txerror.Conflict, "stale version")
 	}
-	changes, err := topologyrecord.DecodeChanges(request.Arguments[1:])
+	r := wire.Reader{Data: request.Arguments[1:]}
+	r.GetUint() // The source of a split.
+	changes, err := topologyrecord.DecodeChanges(r.Data)
 	if err == nil {
 		c.layout, err = c.layout.MergeChanges(changes)
 	}
