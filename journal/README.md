@@ -34,6 +34,7 @@ the choice.
 - [Checkpoints, log retention and snapshots](consensus-snapshots.md)
 - [Elections, heartbeats and messages per entry](consensus-timers.md)
 - [Continuous backup](continuous-backup.md)
+- [What the fixes since b7c16c1d cost on one machine](cost-of-the-fixes.md)
 - [CPU per booking](cpu-per-booking.md)
 - [A request that crashes its node](crashing-requests.md)
 - [Damage and repair](damage-and-repair.md)

@@ -10,4 +10,8 @@
 
 **Cost.** The interval alone no longer separates the commits before the recovery from those after it. The operator knows when the recovery ran.
 
+**The check was too strict in one case.** In seed 8, two replicas logged a decision, and both disks were replaced by old copies 5 ms later. No other disk had a trace, so no recovery ran, and the manual's limits permit that loss.
+The simulator now excuses an absent commit from within 100 ms of the loss, if its coordinator had two replicas on those disks and no survivor, and no plan covers its groups. A first version had 500 ms and no condition on the coordinator;
+a model-labelled review found that too wide. The check still does not search the remaining disks for a trace.
+
 **Test.** `TestGapEndsBelowLostCommit`, with its mutant.

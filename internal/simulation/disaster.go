@@ -77,7 +77,7 @@ func (s *simulation) injectQuorumLoss() {
 	s.cluster.RunFor(evidenceDelay)
 
 	hasSurvivor := s.findSurvivingGroups(failedNodes)
-	lostAt := s.cluster.GetTime()
+	loss := diskLoss{lostAt: s.cluster.GetTime(), lostQuorums: s.findRolledBackGroups(failedNodes, hasSurvivor)}
 	s.runEvent(func() { s.replaceDisks(failedNodes, disks) })
 	s.runEvent(endOutage)
 	w.atomicWriters.isStopped = true
@@ -97,7 +97,8 @@ func (s *simulation) injectQuorumLoss() {
 	s.rejoinLostNodes(nil)
 	s.waitUntilSettled()
 	s.readDurableCounters(2, true, nil)
-	s.checkPartialWrites(lostAt, lossyGroups)
+	loss.lossyGroups = lossyGroups
+	s.checkPartialWrites(loss)
 	if len(hasSurvivor) == len(s.faults.topology.Groups) {
 		s.faults.counts["recovery_without_loss"]++
 	}
@@ -108,6 +109,20 @@ func (s *simulation) injectQuorumLoss() {
 	}
 	s.checkFinalRecords(s.cluster.GetNodes(), slices.DeleteFunc(slices.Clone(w.records.all), mayBeLost))
 	s.waitUntilAbsent(func() string { return findLeak(s.cluster.GetNodes()) })
+}
+
+// findRolledBackGroups returns the groups without a survivor that have two replicas on failedNodes.
+func (s *simulation) findRolledBackGroups(failedNodes []ident.NodeID, hasSurvivor map[ident.GroupID]bool) map[ident.GroupID]bool {
+	failedCounts, groups := map[ident.GroupID]int{}, map[ident.GroupID]bool{}
+	for _, id := range failedNodes {
+		if node := s.cluster.GetNode(id); !node.IsStopped() {
+			for _, replica := range node.GetEngine().GetStatus().Groups {
+				failedCounts[replica.Group]++
+				groups[replica.Group] = failedCounts[replica.Group] >= 2 && !hasSurvivor[replica.Group]
+			}
+		}
+	}
+	return groups
 }
 
 // listDisasterOwners returns the shards that may have had records of shard since the start of the disaster.

@@ -18,6 +18,8 @@ const (
 	atomicWriterCount = 6
 	// maxAtomicReadCount bounds the counters that one transaction of the check reads.
 	maxAtomicReadCount = 16
+	// traceDelay covers the way of a decision to another site's disk.
+	traceDelay = 100 * time.Millisecond
 )
 
 // atomicWrite is a transaction that sets a counter of its own to 1 at each of several shards.
@@ -69,16 +71,24 @@ func (w *workload) runAtomicWrite(shards []ident.GroupID) {
 	}
 }
 
-// mayLeaveNoTrace reports that the disks were lost at lostAt before the commit's evidence was due at any other, and
-// that no plan has accepted a loss in one of its groups. Nothing can then report its absence.
-func (a *atomicWrite) mayLeaveNoTrace(lostAt time.Duration, lossyGroups map[ident.GroupID]bool) bool {
-	isLossy := func(group ident.GroupID) bool { return lossyGroups[group] }
-	return a.acknowledgedAt > lostAt-replicationDelay && !isLossy(a.id.Coordinator) && !slices.ContainsFunc(a.shards, isLossy)
+// diskLoss describes the loss of several disks at one instant.
+type diskLoss struct {
+	lostAt time.Duration
+	// lostQuorums has the groups that had two replicas on those disks, while no other replica had every commit.
+	lostQuorums, lossyGroups map[ident.GroupID]bool
+}
+
+// mayLeaveNoTrace reports that the decision of a may have been only on the lost disks and in the network, and that no plan
+// has accepted a loss in one of its groups. Nothing can then report its absence.
+func (l diskLoss) mayLeaveNoTrace(a *atomicWrite) bool {
+	isLossy := func(group ident.GroupID) bool { return l.lossyGroups[group] }
+	isInFlight := (a.acknowledgedAt - l.lostAt).Abs() < traceDelay
+	return isInFlight && l.lostQuorums[a.id.Coordinator] && !isLossy(a.id.Coordinator) && !slices.ContainsFunc(a.shards, isLossy)
 }
 
 // checkPartialWrites fails unless each transaction that is partly installed, or acknowledged and absent, lies in a gap
 // that one of its shards reports.
-func (s *simulation) checkPartialWrites(lostAt time.Duration, lossyGroups map[ident.GroupID]bool) {
+func (s *simulation) checkPartialWrites(loss diskLoss) {
 	writers := &s.workload.atomicWriters
 	for _, task := range writers.tasks {
 		s.waitUntil("the end of an atomic writer", task.IsDone)
@@ -90,7 +100,7 @@ func (s *simulation) checkPartialWrites(lostAt time.Duration, lossyGroups map[id
 		return len(reports) == len(s.faults.topology.GetShards(""))
 	})
 	for _, write := range writers.writes {
-		mayBeAbsent := !write.isAcknowledged || write.mayLeaveNoTrace(lostAt, lossyGroups)
+		mayBeAbsent := !write.isAcknowledged || loss.mayLeaveNoTrace(write)
 		if write.installedCount == 0 && mayBeAbsent || write.installedCount == len(write.shards) {
 			continue
 		}
