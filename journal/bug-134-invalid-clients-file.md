@@ -11,3 +11,5 @@
 **Cost.** One new field of the status, `clients_file_error`.
 
 **Test.** `TestAuthenticatedCluster/RevocationEndsOpenStreams`.
+
+The first version had a data race, which `test/deployment` showed under the race detector: it published the address of the named result `err`, and the return statement then wrote that variable. It now publishes a local variable.

@@ -70,10 +70,11 @@ func (a *Authenticator) WatchFile(ctx context.Context, logger *slog.Logger) {
 func (a *Authenticator) GetFileError() error { return *a.fileError.Load() }
 
 func (a *Authenticator) reloadClients() (isChanged bool, err error) {
-	list, err := LoadClientList(a.path)
-	a.fileError.Store(&err)
-	if err != nil {
-		return false, err
+	// GetFileError reads loadErr concurrently, so it must not be the result err, which the return statement assigns.
+	list, loadErr := LoadClientList(a.path)
+	a.fileError.Store(&loadErr)
+	if loadErr != nil {
+		return false, loadErr
 	}
 	return a.replaceCallers(&a.fileCallers, list.Clients, nil), nil
 }
