@@ -27,6 +27,18 @@ type attribution struct {
 type procedureStages struct {
 	All  stageSummary `json:"all"`
 	Late stageSummary `json:"late"`
+	// P50 and P99 are keyed by the name of the stage, and describe All.
+	P50        map[string]float64 `json:"p50_ms"`
+	P99        map[string]float64 `json:"p99_ms"`
+	histograms [len(stage.Names)]stage.Histogram
+}
+
+func (p *procedureStages) computeQuantiles(ratio float64) map[string]float64 {
+	quantiles := map[string]float64{}
+	for index, name := range stage.Names {
+		quantiles[name] = 1000 * p.histograms[index].GetQuantile(ratio).Seconds()
+	}
+	return quantiles
 }
 
 // stageSummary describes committed attempts.
@@ -108,6 +120,7 @@ func newAttribution(nodes []testbed.Node, starts, ends []*adminv1.GetLoadRespons
 	for _, stages := range a.Stages {
 		stages.All.computeMeans()
 		stages.Late.computeMeans()
+		stages.P50, stages.P99 = stages.computeQuantiles(0.5), stages.computeQuantiles(0.99)
 	}
 	return a
 }
@@ -128,6 +141,9 @@ func (a *attribution) addLoad(node *nodeLoad, load *adminv1.GetLoadResponse, sig
 		}
 		a.Stages[procedure.Name].All.addTotals(procedure.All, sign)
 		a.Stages[procedure.Name].Late.addTotals(procedure.Late, sign)
+		for index, name := range stage.Names {
+			a.Stages[procedure.Name].histograms[index].AddCounts(procedure.Histograms[name].GetCounts(), sign)
+		}
 	}
 }
 
@@ -147,6 +163,8 @@ func (a *attribution) addAttributionLines(text *textBuilder) {
 	for _, name := range slices.Sorted(maps.Keys(a.Stages)) {
 		a.Stages[name].All.addLine(text, name)
 		a.Stages[name].Late.addLine(text, fmt.Sprintf("  over %v", stage.LateLatency))
+		text.addLine("  p50 of each stage\t%s\t", formatStages(a.Stages[name].P50))
+		text.addLine("  p99 of each stage\t%s\t", formatStages(a.Stages[name].P99))
 	}
 	bookings := cmp.Or(a.Stages[application.BookProcedureName], a.Stages["freight.book"], &procedureStages{})
 	nodes := slices.Clone(a.Nodes)
@@ -179,10 +197,17 @@ func (s *stageSummary) addLine(text *textBuilder, label string) {
 	if s.Count == 0 {
 		return
 	}
-	cells, total := "", 0.0
+	total := 0.0
 	for _, name := range stage.Names {
-		cells += fmt.Sprintf("\t%.1f", s.Means[name])
 		total += s.Means[name]
 	}
-	text.addLine("%s\t%d%s\t%.1f", label, s.Count, cells, total)
+	text.addLine("%s\t%d%s\t%.1f", label, s.Count, formatStages(s.Means), total)
+}
+
+// formatStages returns a tab and a cell for each stage.
+func formatStages(milliseconds map[string]float64) (cells string) {
+	for _, name := range stage.Names {
+		cells += fmt.Sprintf("\t%.1f", milliseconds[name])
+	}
+	return cells
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/metrics"
+	"slices"
 	"syscall"
 	"time"
 
@@ -45,8 +46,9 @@ func (a adminService) GetLoad(context.Context, *connect.Request[adminv1.GetLoadR
 	}
 	layout := s.GetTopology()
 	s.visitStages(func(name string, procedure *stage.Procedure) {
-		load.Procedures = append(load.Procedures,
-			&adminv1.ProcedureStages{Name: name, All: convertStages(layout, &procedure.All), Late: convertStages(layout, &procedure.Late)})
+		load.Procedures = append(load.Procedures, &adminv1.ProcedureStages{
+			Name: name, All: convertStages(layout, &procedure.All), Late: convertStages(layout, &procedure.Late), Histograms: convertHistograms(procedure),
+		})
 	})
 	return connect.NewResponse(load), nil
 }
@@ -70,6 +72,14 @@ func convertStages(layout *topology.Topology, totals *stage.Totals) *adminv1.Sta
 		if node := layout.GetNode(ident.NodeID(id)); node != nil && count > 0 {
 			result.LastNodes[node.Name] += count
 		}
+	}
+	return result
+}
+
+func convertHistograms(procedure *stage.Procedure) map[string]*adminv1.StageHistogram {
+	result := map[string]*adminv1.StageHistogram{}
+	for index, name := range stage.Names {
+		result[name] = &adminv1.StageHistogram{Counts: slices.Clone(procedure.Histograms[index][:])}
 	}
 	return result
 }

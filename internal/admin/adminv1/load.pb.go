@@ -249,7 +249,9 @@ type ProcedureStages struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	All   *StageTotals           `protobuf:"bytes,2,opt,name=all,proto3" json:"all,omitempty"`
 	// The attempts that took over 200 ms.
-	Late          *StageTotals `protobuf:"bytes,3,opt,name=late,proto3" json:"late,omitempty"`
+	Late *StageTotals `protobuf:"bytes,3,opt,name=late,proto3" json:"late,omitempty"`
+	// The durations of each stage in all attempts, by its name.
+	Histograms    map[string]*StageHistogram `protobuf:"bytes,4,rep,name=histograms,proto3" json:"histograms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,58 @@ func (x *ProcedureStages) GetLate() *StageTotals {
 	return nil
 }
 
+func (x *ProcedureStages) GetHistograms() map[string]*StageHistogram {
+	if x != nil {
+		return x.Histograms
+	}
+	return nil
+}
+
+type StageHistogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 32 buckets are 250 microseconds wide. The width doubles after each further 16.
+	Counts        []uint64 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageHistogram) Reset() {
+	*x = StageHistogram{}
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageHistogram) ProtoMessage() {}
+
+func (x *StageHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageHistogram.ProtoReflect.Descriptor instead.
+func (*StageHistogram) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StageHistogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 type StageTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -318,7 +372,7 @@ type StageTotals struct {
 
 func (x *StageTotals) Reset() {
 	*x = StageTotals{}
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[4]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +384,7 @@ func (x *StageTotals) String() string {
 func (*StageTotals) ProtoMessage() {}
 
 func (x *StageTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[4]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +397,7 @@ func (x *StageTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTotals.ProtoReflect.Descriptor instead.
 func (*StageTotals) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{4}
+	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageTotals) GetCount() uint64 {
@@ -383,7 +437,7 @@ type InjectResourceFaultRequest struct {
 
 func (x *InjectResourceFaultRequest) Reset() {
 	*x = InjectResourceFaultRequest{}
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[5]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +449,7 @@ func (x *InjectResourceFaultRequest) String() string {
 func (*InjectResourceFaultRequest) ProtoMessage() {}
 
 func (x *InjectResourceFaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[5]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +462,7 @@ func (x *InjectResourceFaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectResourceFaultRequest.ProtoReflect.Descriptor instead.
 func (*InjectResourceFaultRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{5}
+	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InjectResourceFaultRequest) GetPauses() *PauseSchedule {
@@ -452,7 +506,7 @@ type PauseSchedule struct {
 
 func (x *PauseSchedule) Reset() {
 	*x = PauseSchedule{}
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[6]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +518,7 @@ func (x *PauseSchedule) String() string {
 func (*PauseSchedule) ProtoMessage() {}
 
 func (x *PauseSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[6]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +531,7 @@ func (x *PauseSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseSchedule.ProtoReflect.Descriptor instead.
 func (*PauseSchedule) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{6}
+	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PauseSchedule) GetRunTime() *durationpb.Duration {
@@ -509,7 +563,7 @@ type InjectResourceFaultResponse struct {
 
 func (x *InjectResourceFaultResponse) Reset() {
 	*x = InjectResourceFaultResponse{}
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[7]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +575,7 @@ func (x *InjectResourceFaultResponse) String() string {
 func (*InjectResourceFaultResponse) ProtoMessage() {}
 
 func (x *InjectResourceFaultResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_load_proto_msgTypes[7]
+	mi := &file_fencetx_admin_v1_load_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +588,7 @@ func (x *InjectResourceFaultResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectResourceFaultResponse.ProtoReflect.Descriptor instead.
 func (*InjectResourceFaultResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{7}
+	return file_fencetx_admin_v1_load_proto_rawDescGZIP(), []int{8}
 }
 
 var File_fencetx_admin_v1_load_proto protoreflect.FileDescriptor
@@ -565,11 +619,19 @@ const file_fencetx_admin_v1_load_proto_rawDesc = "" +
 	"\fExecutorLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fbusy_seconds\x18\x02 \x01(\x01R\vbusySeconds\x12+\n" +
-	"\x11saturated_seconds\x18\x03 \x01(\x01R\x10saturatedSeconds\"\x89\x01\n" +
+	"\x11saturated_seconds\x18\x03 \x01(\x01R\x10saturatedSeconds\"\xbd\x02\n" +
 	"\x0fProcedureStages\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x03all\x18\x02 \x01(\v2\x1d.fencetx.admin.v1.StageTotalsR\x03all\x121\n" +
-	"\x04late\x18\x03 \x01(\v2\x1d.fencetx.admin.v1.StageTotalsR\x04late\"\xb0\x02\n" +
+	"\x04late\x18\x03 \x01(\v2\x1d.fencetx.admin.v1.StageTotalsR\x04late\x12Q\n" +
+	"\n" +
+	"histograms\x18\x04 \x03(\v21.fencetx.admin.v1.ProcedureStages.HistogramsEntryR\n" +
+	"histograms\x1a_\n" +
+	"\x0fHistogramsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .fencetx.admin.v1.StageHistogramR\x05value:\x028\x01\"(\n" +
+	"\x0eStageHistogram\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x04R\x06counts\"\xb0\x02\n" +
 	"\vStageTotals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12D\n" +
 	"\aseconds\x18\x02 \x03(\v2*.fencetx.admin.v1.StageTotals.SecondsEntryR\aseconds\x12K\n" +
@@ -607,37 +669,41 @@ func file_fencetx_admin_v1_load_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_load_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fencetx_admin_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fencetx_admin_v1_load_proto_goTypes = []any{
 	(*GetLoadRequest)(nil),              // 0: fencetx.admin.v1.GetLoadRequest
 	(*GetLoadResponse)(nil),             // 1: fencetx.admin.v1.GetLoadResponse
 	(*ExecutorLoad)(nil),                // 2: fencetx.admin.v1.ExecutorLoad
 	(*ProcedureStages)(nil),             // 3: fencetx.admin.v1.ProcedureStages
-	(*StageTotals)(nil),                 // 4: fencetx.admin.v1.StageTotals
-	(*InjectResourceFaultRequest)(nil),  // 5: fencetx.admin.v1.InjectResourceFaultRequest
-	(*PauseSchedule)(nil),               // 6: fencetx.admin.v1.PauseSchedule
-	(*InjectResourceFaultResponse)(nil), // 7: fencetx.admin.v1.InjectResourceFaultResponse
-	nil,                                 // 8: fencetx.admin.v1.StageTotals.SecondsEntry
-	nil,                                 // 9: fencetx.admin.v1.StageTotals.LastNodesEntry
-	(*durationpb.Duration)(nil),         // 10: google.protobuf.Duration
+	(*StageHistogram)(nil),              // 4: fencetx.admin.v1.StageHistogram
+	(*StageTotals)(nil),                 // 5: fencetx.admin.v1.StageTotals
+	(*InjectResourceFaultRequest)(nil),  // 6: fencetx.admin.v1.InjectResourceFaultRequest
+	(*PauseSchedule)(nil),               // 7: fencetx.admin.v1.PauseSchedule
+	(*InjectResourceFaultResponse)(nil), // 8: fencetx.admin.v1.InjectResourceFaultResponse
+	nil,                                 // 9: fencetx.admin.v1.ProcedureStages.HistogramsEntry
+	nil,                                 // 10: fencetx.admin.v1.StageTotals.SecondsEntry
+	nil,                                 // 11: fencetx.admin.v1.StageTotals.LastNodesEntry
+	(*durationpb.Duration)(nil),         // 12: google.protobuf.Duration
 }
 var file_fencetx_admin_v1_load_proto_depIdxs = []int32{
 	2,  // 0: fencetx.admin.v1.GetLoadResponse.executors:type_name -> fencetx.admin.v1.ExecutorLoad
 	3,  // 1: fencetx.admin.v1.GetLoadResponse.procedures:type_name -> fencetx.admin.v1.ProcedureStages
-	4,  // 2: fencetx.admin.v1.ProcedureStages.all:type_name -> fencetx.admin.v1.StageTotals
-	4,  // 3: fencetx.admin.v1.ProcedureStages.late:type_name -> fencetx.admin.v1.StageTotals
-	8,  // 4: fencetx.admin.v1.StageTotals.seconds:type_name -> fencetx.admin.v1.StageTotals.SecondsEntry
-	9,  // 5: fencetx.admin.v1.StageTotals.last_nodes:type_name -> fencetx.admin.v1.StageTotals.LastNodesEntry
-	6,  // 6: fencetx.admin.v1.InjectResourceFaultRequest.pauses:type_name -> fencetx.admin.v1.PauseSchedule
-	10, // 7: fencetx.admin.v1.InjectResourceFaultRequest.write_delay:type_name -> google.protobuf.Duration
-	10, // 8: fencetx.admin.v1.InjectResourceFaultRequest.crash_downtime:type_name -> google.protobuf.Duration
-	10, // 9: fencetx.admin.v1.PauseSchedule.run_time:type_name -> google.protobuf.Duration
-	10, // 10: fencetx.admin.v1.PauseSchedule.pause_time:type_name -> google.protobuf.Duration
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 2: fencetx.admin.v1.ProcedureStages.all:type_name -> fencetx.admin.v1.StageTotals
+	5,  // 3: fencetx.admin.v1.ProcedureStages.late:type_name -> fencetx.admin.v1.StageTotals
+	9,  // 4: fencetx.admin.v1.ProcedureStages.histograms:type_name -> fencetx.admin.v1.ProcedureStages.HistogramsEntry
+	10, // 5: fencetx.admin.v1.StageTotals.seconds:type_name -> fencetx.admin.v1.StageTotals.SecondsEntry
+	11, // 6: fencetx.admin.v1.StageTotals.last_nodes:type_name -> fencetx.admin.v1.StageTotals.LastNodesEntry
+	7,  // 7: fencetx.admin.v1.InjectResourceFaultRequest.pauses:type_name -> fencetx.admin.v1.PauseSchedule
+	12, // 8: fencetx.admin.v1.InjectResourceFaultRequest.write_delay:type_name -> google.protobuf.Duration
+	12, // 9: fencetx.admin.v1.InjectResourceFaultRequest.crash_downtime:type_name -> google.protobuf.Duration
+	12, // 10: fencetx.admin.v1.PauseSchedule.run_time:type_name -> google.protobuf.Duration
+	12, // 11: fencetx.admin.v1.PauseSchedule.pause_time:type_name -> google.protobuf.Duration
+	4,  // 12: fencetx.admin.v1.ProcedureStages.HistogramsEntry.value:type_name -> fencetx.admin.v1.StageHistogram
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_load_proto_init() }
@@ -645,14 +711,14 @@ func file_fencetx_admin_v1_load_proto_init() {
 	if File_fencetx_admin_v1_load_proto != nil {
 		return
 	}
-	file_fencetx_admin_v1_load_proto_msgTypes[5].OneofWrappers = []any{}
+	file_fencetx_admin_v1_load_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_load_proto_rawDesc), len(file_fencetx_admin_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,8 +80,9 @@ func (t *Totals) addTransaction(durations *Durations, node ident.NodeID) {
 
 // Procedure has the transactions of one top-level procedure.
 type Procedure struct {
-	// All, Late and Duration describe the committed attempts.
+	// All, Late, Histograms and Duration describe the committed attempts.
 	All, Late    Totals
+	Histograms   [stageCount]Histogram
 	Duration     protocol.Histogram
 	AbortsByCode [len(protocol.Counters{}.AbortsByCode)]uint64
 }
@@ -133,6 +134,9 @@ func (t *Table) RecordCommit(name string, trace *Trace, now time.Duration, self 
 		return durations
 	}
 	procedure.All.addTransaction(&durations, node)
+	for stage, duration := range durations {
+		procedure.Histograms[stage].Observe(duration)
+	}
 	procedure.Duration.Observe(latency)
 	if latency > LateLatency {
 		procedure.Late.addTransaction(&durations, node)
