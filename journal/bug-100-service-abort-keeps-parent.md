@@ -13,8 +13,16 @@ begins has none, so no abort keeps its parent. That also covers earlier Go clien
 | Require the parent's handle with `keepParent` | Not built. It breaks every program, and every earlier TypeScript client, that discards a child of its own. |
 | Return a second handle for delegation | Not built. It doubles the handles and the retained nonces of each child. |
 
-**What remains.** A gRPC or JSON owner that sets no key, or an earlier TypeScript owner, sends the same bytes for its own discard as its service would. No coordinator can tell those apart, so such an owner must set the key or upgrade.
+**The first fix left the default unsafe.** An owner that set no key had the key 0, and so had its service. Such an owner sends the same bytes for its own discard as the service would, so only a breaking change could close that.
+The key 0 now keeps no parent. An owner that forgets the key gets an abort in place of a half commit.
+
+| Option | Result |
+| --- | --- |
+| **Refuse the key 0** | Chosen. It breaks only programs that discard a child with `rollbackOnFailure` and no key. |
+| The coordinator draws the key, and returns it from `BeginChild` | Not built. It would also protect an owner that uses the same constant as its service. But it breaks every program and released TypeScript client that sets a random key, and those are safe. |
+| Another holder's abort fails the parent also without `rollbackOnFailure` | Not built. Every plain `BeginChild`, `Abort`, `Commit` would need a key. Such a child is how an owner asks to survive a failure, as with Go's `BeginChild`. |
 
 **Cost.** Two optional fields, and one allocation for each child of the transaction service that has `rollbackOnFailure`.
 
 **Test.** [One table of cases](../test/library/session/testdata/holder_cases.json) runs with the Go client, the TypeScript client and plain JSON, as owner and as service: `TestHolderCases` and `holders.test.ts`.
+`TestServiceKeepsParentWithoutKey` has the pairs of keys, and a mutant.

@@ -73,8 +73,14 @@ const (
 const AbortAfterTimeout = "timeout"
 
 // EncodeKeepParent returns the Arguments of a RequestBeginChild with Request.FailsParent, and of the RequestAbort that
-// discards that subtransaction, while it is open, without failing its parent. Both need the same key.
-func EncodeKeepParent(key uint64) []byte { return strconv.AppendUint([]byte("keep-parent "), key, 10) }
+// discards that subtransaction, while it is open, without failing its parent. Both need the same key. For the key 0,
+// which any holder of the handle could send, the result is nil and every abort fails the parent.
+func EncodeKeepParent(key uint64) []byte {
+	if key == 0 {
+		return nil
+	}
+	return strconv.AppendUint([]byte("keep-parent "), key, 10)
+}
 
 // Handle names an open interactive activity. Its token cannot be guessed. EncodeHandle and
 // ParseHandle convert it to and from text.

@@ -941,7 +941,7 @@ type BeginChildRequest struct {
 	OperationId uint64 `protobuf:"fixed64,3,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// If the subtransaction fails or is aborted without keep_parent, a Commit of handle aborts.
 	RollbackOnFailure bool `protobuf:"varint,4,opt,name=rollback_on_failure,json=rollbackOnFailure,proto3" json:"rollback_on_failure,omitempty"`
-	// Only an Abort with the same value can keep the parent. Set a random number if another client gets the new handle.
+	// A secret random number. Only an Abort with the same value can keep the parent. With 0, none can.
 	KeepParentKey uint64 `protobuf:"fixed64,5,opt,name=keep_parent_key,json=keepParentKey,proto3" json:"keep_parent_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2395,7 +2395,7 @@ type AbortRequest struct {
 	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	// Lets the parent commit without this open subtransaction, although that began with rollback_on_failure.
 	KeepParent bool `protobuf:"varint,2,opt,name=keep_parent,json=keepParent,proto3" json:"keep_parent,omitempty"`
-	// keep_parent has no effect unless this equals the keep_parent_key of the subtransaction's BeginChild.
+	// keep_parent has no effect unless this is not 0 and equals the keep_parent_key of the subtransaction's BeginChild.
 	KeepParentKey uint64 `protobuf:"fixed64,3,opt,name=keep_parent_key,json=keepParentKey,proto3" json:"keep_parent_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

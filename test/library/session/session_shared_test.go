@@ -291,10 +291,10 @@ func testCoordinatorRecordsFailure(t *testing.T) {
 		}
 	}
 	abortChild := func(handle string, keepsParent ...bool) {
-		child, err := service.BeginChild(ctx, connect.NewRequest(&rpc.BeginChildRequest{Handle: handle, RollbackOnFailure: true}))
+		child, err := service.BeginChild(ctx, connect.NewRequest(&rpc.BeginChildRequest{Handle: handle, RollbackOnFailure: true, KeepParentKey: 7}))
 		fixture.RequireNoError(t, err)
 		for _, keepParent := range keepsParent {
-			_, err = service.Abort(ctx, connect.NewRequest(&rpc.AbortRequest{Handle: child.Msg.Handle, KeepParent: keepParent}))
+			_, err = service.Abort(ctx, connect.NewRequest(&rpc.AbortRequest{Handle: child.Msg.Handle, KeepParent: keepParent, KeepParentKey: 7}))
 			fixture.RequireNoError(t, err)
 		}
 	}

@@ -478,7 +478,7 @@ export type BeginChildRequest = Message<"fencetx.v1.BeginChildRequest"> & {
   rollbackOnFailure: boolean;
 
   /**
-   * Only an Abort with the same value can keep the parent. Set a random number if another client gets the new handle.
+   * A secret random number. Only an Abort with the same value can keep the parent. With 0, none can.
    *
    * @generated from field: fixed64 keep_parent_key = 5;
    */
@@ -1205,7 +1205,7 @@ export type AbortRequest = Message<"fencetx.v1.AbortRequest"> & {
   keepParent: boolean;
 
   /**
-   * keep_parent has no effect unless this equals the keep_parent_key of the subtransaction's BeginChild.
+   * keep_parent has no effect unless this is not 0 and equals the keep_parent_key of the subtransaction's BeginChild.
    *
    * @generated from field: fixed64 keep_parent_key = 3;
    */
