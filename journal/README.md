@@ -28,6 +28,7 @@ the choice.
 - [A child's outcome](child-outcome.md)
 - [Client authentication](client-authentication.md)
 - [One rule for a client's errors](client-error-rule.md)
+- [One closed timestamp for each site](closed-timestamps-for-each-site.md)
 - [Tokens in the cluster, partners and the audit log](cluster-tokens.md)
 - [Cluster version](cluster-version.md)
 - [Recovery of a replica whose disk may be old (F10)](consensus-recovery.md)

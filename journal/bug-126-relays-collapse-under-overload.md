@@ -70,4 +70,4 @@ At 2,000 a second on 48 uneven machines without an overload, booking p50/p99 was
 ## Tests
 
 `TestOverloadedRelaysCollapse` in internal/simulation/loadbench and `TestSiteWindowRefusesOnlyIfSeveralGroupsAreLate` in internal/engine/admission, each with a mutant.
-`TestClosedTimestampsDoNotGrowWithTheShards` is expected to fail.
+`TestClosedTimestampsDoNotGrowWithTheShards` was expected to fail until [a later change](closed-timestamps-for-each-site.md).

@@ -44,6 +44,8 @@ type assignment struct {
 	// groupPorts is indexed by group. An element is nil until its first use.
 	groupPorts []*port
 	rotations  [kindCount]int
+	// leaderPorts is the buffer of listShardLeaderPorts.
+	leaderPorts []*port
 }
 
 func (e *Engine) addExecutors(config *Config) {
@@ -113,9 +115,22 @@ func (e *Engine) resolveAddress(address protocol.Address) []*port {
 		return e.ports[index : index+1]
 	case protocol.ReceiverRoots:
 		return e.rootPorts
+	case protocol.ReceiverShards:
+		return e.listShardLeaderPorts()
 	default:
 		return e.ports
 	}
+}
+
+// listShardLeaderPorts returns a slice that is valid until the next call.
+func (e *Engine) listShardLeaderPorts() []*port {
+	e.leaderPorts = e.leaderPorts[:0]
+	for _, m := range e.machines {
+		if m.shard != nil && m.isLeading && !slices.Contains(e.leaderPorts, m.port) {
+			e.leaderPorts = append(e.leaderPorts, m.port)
+		}
+	}
+	return e.leaderPorts
 }
 
 func findLongestBacklog(ports []*port) *port {

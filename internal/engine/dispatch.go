@@ -88,9 +88,7 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 			leader.HandleFacts(m)
 		}
 	case *protocol.Outcomes:
-		if leader := e.requireShardLeader(from, m.Shard); leader != nil {
-			leader.HandleOutcomes(from, m)
-		}
+		e.handleOutcomes(from, m)
 	case *protocol.Extend:
 		e.handleExtend(from, m)
 	case *protocol.OutcomeAck:
@@ -171,6 +169,20 @@ func (e *Executor) handleCall(from ident.NodeID, call *protocol.Call) {
 	}
 	leader.CountCall()
 	e.runtime.HandleCall(from, leader, call)
+}
+
+func (e *Executor) handleOutcomes(from ident.NodeID, outcomes *protocol.Outcomes) {
+	if outcomes.ShardMask == 0 {
+		if leader := e.requireShardLeader(from, outcomes.Shard); leader != nil {
+			leader.HandleOutcomes(from, outcomes)
+		}
+		return
+	}
+	for _, replica := range e.shards {
+		if leader := replica.GetLeader(); leader != nil && outcomes.HasMaskedShard(leader.GetShard()) {
+			leader.HandleOutcomes(from, outcomes)
+		}
+	}
 }
 
 func (e *Executor) handleExtend(from ident.NodeID, round *protocol.Extend) {

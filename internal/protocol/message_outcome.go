@@ -64,8 +64,19 @@ type Outcomes struct {
 	Losses []Loss
 	// IsFromLeader is false in the answer of a follower, whose log may lack decisions of earlier terms.
 	IsFromLeader bool
+	// ShardMask, unless 0, makes the message a segment of several streams, without commits and releases (rule N14).
+	// Its bit i stands for the shard with the ID Shard+i.
+	ShardMask uint64
 	// Batching is not encoded.
 	Batching Batching
+}
+
+// MaxMaskedShardCount is the number of bits of Outcomes.ShardMask.
+const MaxMaskedShardCount = 64
+
+// HasMaskedShard reports whether ShardMask has shard.
+func (m *Outcomes) HasMaskedShard(shard ident.GroupID) bool {
+	return shard >= m.Shard && m.ShardMask>>(shard-m.Shard)&1 != 0
 }
 
 // The flags of an encoded Outcomes.
@@ -74,6 +85,7 @@ const (
 	outcomesAcked = 1 << iota
 	outcomesFromLeader
 	outcomesLosses
+	outcomesShardMask
 )
 
 func (m *Outcomes) getFlags() (flags byte) {
@@ -85,6 +97,9 @@ func (m *Outcomes) getFlags() (flags byte) {
 	}
 	if len(m.Losses) > 0 {
 		flags |= outcomesLosses
+	}
+	if m.ShardMask != 0 {
+		flags |= outcomesShardMask
 	}
 	return flags
 }
@@ -99,6 +114,9 @@ func (*Outcomes) GetKind() MessageKind { return MessageOutcomes }
 
 // GetRouting implements Message.
 func (m *Outcomes) GetRouting() Routing {
+	if m.ShardMask != 0 {
+		return Routing{Address: Address{Receivers: ReceiverShards}, Batching: m.Batching}
+	}
 	return Routing{Address: newOptionalGroupAddress(m.Shard), Batching: m.Batching}
 }
 
@@ -115,6 +133,10 @@ func (m *Outcomes) Encode(w *wire.Writer) {
 		wire.PutList(w, m.Losses, PutLoss)
 	}
 	w.PutUint32(m.Term)
+	if m.ShardMask != 0 {
+		w.PutUint(m.ShardMask)
+		return
+	}
 	w.PutCount(len(m.Commits))
 	replacementCount := 0
 	for index := range m.Commits {
@@ -148,7 +170,11 @@ func (m *Outcomes) Decode(r *wire.Reader) {
 			m.Losses = append(m.Losses, ReadLoss(r))
 		}
 	}
-	m.Term, m.Commits = r.GetUint32(), m.Commits[:0]
+	m.Term, m.Commits, m.ShardMask = r.GetUint32(), m.Commits[:0], 0
+	if flags&outcomesShardMask != 0 {
+		m.ShardMask, m.Releases = r.GetUint(), nil
+		return
+	}
 	for range r.GetCount() {
 		m.Commits = append(m.Commits, GetCommit(r, m.Closed))
 	}

@@ -18,7 +18,7 @@ type Routing struct {
 // Receivers is a set of the executors of a node, by what they host.
 type Receivers byte
 
-// ReceiverShards are the executors of shards, and ReceiverRoots those of coordinators and snapshots.
+// ReceiverShards are the executors of the shards that the node leads, and ReceiverRoots those of coordinators and snapshots.
 const (
 	ReceiverShards Receivers = 1 << 7
 	ReceiverRoots  Receivers = 1 << 6

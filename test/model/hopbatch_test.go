@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math/bits"
 	"strings"
 	"testing"
 )
@@ -10,6 +11,8 @@ import (
 
 const (
 	clauseEmptyFrom      clause = "an Outcomes without commits names the last commit before it"
+	clauseHighestFrom    clause = "an Outcomes for several shards names the last commit of any of them"
+	clauseShardMask      clause = "a shard ignores an Outcomes whose mask omits it"
 	clauseRelayMerges    clause = "a relay merges the origin's fence before it forwards"
 	clauseRewindDiscards clause = "a relay that rewinds its clock discards its elements"
 	clauseLateRound      clause = "a shard applies no round below its cohort's release time"
@@ -54,6 +57,80 @@ func TestEmptyOutcomesDiscardsNoCommit(t *testing.T) {
 	}
 	if trace, _ := findShortestTrace(protocol{}.listStreamTransitions(), func(s streamState) bool { return s.isDiscarded }); trace == nil {
 		t.Error("an empty Outcomes cannot end an aborted transaction")
+	}
+}
+
+const multicastShardCount, maxMulticastTime = 2, 3
+
+// multicastState has the streams of one coordinator to the shards of one node. A timestamp t is the bit 1<<t of commits and
+// installed. The last message of each kind stays in the network.
+type multicastState struct {
+	now                int8
+	commits, installed [multicastShardCount]uint8
+	// unicastClosed is that of the last message with all of a shard's commits.
+	closed, unicastClosed                [multicastShardCount]int8
+	mask, multicastFrom, multicastClosed int8
+}
+
+func (s *multicastState) getCommitsUpTo(shard int, closed int8) uint8 {
+	return s.commits[shard] & (2<<closed - 1)
+}
+
+func (p protocol) sendMulticast(s *multicastState, mask int8) {
+	s.mask, s.multicastFrom, s.multicastClosed = mask, 0, s.now
+	for shard := range multicastShardCount {
+		if mask>>shard&1 == 0 {
+			continue
+		}
+		if p.omitted == clauseHighestFrom {
+			s.multicastFrom = 0
+		}
+		s.multicastFrom = max(s.multicastFrom, int8(bits.Len8(s.commits[shard]))-1)
+	}
+}
+
+func (p protocol) listMulticastTransitions() (transitions []step[multicastState]) {
+	for mask := int8(0); mask < 1<<multicastShardCount; mask++ {
+		transitions = append(transitions,
+			step[multicastState]{fmt.Sprintf("a commit at the shards %02b", mask), func(s *multicastState) {
+				if s.now < maxMulticastTime {
+					s.now++
+					for shard := range multicastShardCount {
+						s.commits[shard] |= uint8(mask>>shard&1) << s.now
+					}
+				}
+			}},
+			step[multicastState]{fmt.Sprintf("a multicast to the shards %02b leaves", mask), func(s *multicastState) { p.sendMulticast(s, mask) }})
+	}
+	for shard := range multicastShardCount {
+		transitions = append(transitions,
+			step[multicastState]{fmt.Sprintf("the commits of shard %d leave", shard), func(s *multicastState) { s.unicastClosed[shard] = s.now }},
+			step[multicastState]{fmt.Sprintf("the commits of shard %d arrive", shard), func(s *multicastState) {
+				s.installed[shard] |= s.getCommitsUpTo(shard, s.unicastClosed[shard])
+				s.closed[shard] = max(s.closed[shard], s.unicastClosed[shard])
+			}},
+			step[multicastState]{fmt.Sprintf("the multicast arrives at shard %d", shard), func(s *multicastState) {
+				if (s.mask>>shard&1 != 0 || p.omitted == clauseShardMask) && s.multicastFrom <= s.closed[shard] {
+					s.closed[shard] = max(s.closed[shard], s.multicastClosed)
+				}
+			}})
+	}
+	return transitions
+}
+
+func TestMulticastClosesNoMissingCommit(t *testing.T) {
+	hasMissedCommit := func(s multicastState) bool {
+		return s.getCommitsUpTo(0, s.closed[0])&^s.installed[0] != 0 || s.getCommitsUpTo(1, s.closed[1])&^s.installed[1] != 0
+	}
+	for _, p := range []protocol{{}, {clauseHighestFrom}, {clauseShardMask}} {
+		trace, _ := findShortestTrace(p.listMulticastTransitions(), hasMissedCommit)
+		p.requireNoTrace(t, trace)
+	}
+	isClosedByMulticast := func(s multicastState) bool {
+		return s.installed[1] != 0 && s.closed[1] > s.unicastClosed[1] && s.closed[0] == s.closed[1]
+	}
+	if trace, _ := findShortestTrace(protocol{}.listMulticastTransitions(), isClosedByMulticast); trace == nil {
+		t.Error("a multicast cannot raise a closed timestamp")
 	}
 }
 

@@ -108,8 +108,9 @@ type Leader struct {
 	streams, streamList []*stream
 	// dirty has the streams with something to send, and unclosed those that wait for an entry.
 	dirty, unclosed container.List[*stream]
-	// recent has the streams to relayed shards that were used within closingPeriod. hasNewEntry makes them due.
-	recent                        container.List[*stream]
+	// recentUntil is the highest stream.recentUntil. Before that time, hasNewEntry makes sendClosedTimestamps due.
+	recentUntil                   time.Duration
+	multicast                     multicast
 	hasNewEntry                   bool
 	inspectionTicker, roundTicker timer.Ticker
 	unsentRounds                  container.Queue[*cohort]

@@ -270,18 +270,34 @@ func (c *Replica) GetUndeliveredCount() int {
 	return count
 }
 
+// newOutcomes returns a message for shard that lacks its From and its commits.
+func (c *Replica) newOutcomes(shard ident.GroupID) protocol.Outcomes {
+	return protocol.Outcomes{Pair: protocol.Pair{Coordinator: c.group, Shard: shard}, Closed: c.getClosed(), Term: c.term,
+		Losses: c.losses, IsFromLeader: c.leader != nil && !c.leader.IsInterim()}
+}
+
+// getLastCommitBound returns a timestamp above which shard has no commit. It covers the shard's acknowledgements, so a
+// shard that has lost acknowledged commits is below it too.
+func (c *Replica) getLastCommitBound(shard ident.GroupID) clock.Timestamp {
+	if queue := c.getUndelivered(shard); queue.GetLength() > 0 {
+		return queue.Get(queue.GetLength() - 1).timestamp
+	}
+	return c.undelivered.lastAcks[shard]
+}
+
 // buildOutcomes returns the commits for shard above the timestamp after, in a message that is valid
 // until the next call. Its Term is 0 if more commits follow.
 func (c *Replica) buildOutcomes(shard ident.GroupID, after clock.Timestamp) *protocol.Outcomes {
 	queue, message := c.getUndelivered(shard), &c.outcomes
-	*message = protocol.Outcomes{Pair: protocol.Pair{Coordinator: c.group, Shard: shard}, Closed: c.getClosed(), Term: c.term, Commits: message.Commits[:0]}
+	commits := message.Commits[:0]
+	*message = c.newOutcomes(shard)
+	message.Commits = commits
 	index := sort.Search(queue.GetLength(), func(index int) bool { return queue.Get(index).timestamp > after })
 	if index > 0 {
 		message.From = queue.Get(index - 1).timestamp
 	} else {
 		message.Acked = c.undelivered.lastAcks[shard]
 	}
-	message.Losses, message.IsFromLeader = c.losses, c.leader != nil && !c.leader.IsInterim()
 	for byteCount := 0; index < queue.GetLength(); index++ {
 		if len(message.Commits) == maxMessageCommits || byteCount >= maxMessageBytes {
 			message.Closed, message.Term = message.Commits[len(message.Commits)-1].Timestamp, 0

@@ -11,9 +11,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// closingPeriod is how long after its last use the stream to a relayed shard gets the closed timestamp of each entry.
-const closingPeriod = time.Second
-
 // stream is the leader's state for one shard. Nothing is resent unasked: a later message shows the
 // shard a gap, and it asks for what it lacks.
 type stream struct {
@@ -27,11 +24,14 @@ type stream struct {
 	promptTicker timer.Ticker
 	releases     []uint64
 	cohort       cohort
-	// usedAt is the local time of the last sendOutcomes, and closedAt that of the last Outcomes from sendClosedTimestamps.
-	usedAt, closedAt time.Duration
+	// sentClosed is the closed timestamp of the last message to a relayed shard, and closedAt is the local time of that message.
+	sentClosed clock.Timestamp
+	closedAt   time.Duration
+	// recentUntil is the local time until which sendClosedTimestamps covers the stream.
+	recentUntil time.Duration
 	// isRepairing reports that the next message answers an inquiry or prompts the shard, so hop batches may have failed.
-	isRepairing                         bool
-	dirtyLink, unclosedLink, recentLink container.Link[*stream]
+	isRepairing             bool
+	dirtyLink, unclosedLink container.Link[*stream]
 }
 
 func (l *Leader) getStream(shard ident.GroupID) *stream {
@@ -86,25 +86,9 @@ func (s *stream) sendOutcomes() {
 	env.Links.Send(leader, message)
 	s.isRepairing = s.isRepairing && message.Term == 0
 	if env.Links.IsRelayed(leader) {
-		s.usedAt = env.Clock.GetElapsed()
-		s.leader.recent.PushBack(&s.recentLink, s)
-	}
-}
-
-// sendClosedTimestamps sends an Outcomes without commits on each recent stream that is not dirty (rule N14). A sparse stream
-// would otherwise keep snapshots waiting for its next commit, and hide a lost element for as long.
-func (l *Leader) sendClosedTimestamps() {
-	now := l.env.Clock.GetElapsed()
-	for s := range l.recent.Iterate() {
-		switch {
-		case now-s.usedAt > closingPeriod:
-			s.recentLink.Remove()
-		case !s.dirtyLink.IsLinked() && now-max(s.usedAt, s.closedAt) >= l.env.Gate.GetPeriodicInterval(l.env.Routes.GetLeader(s.shard)):
-			s.closedAt = now
-			closing := l.replica.buildOutcomes(s.shard, s.sentThrough)
-			closing.Batching = protocol.BatchingOnly
-			l.env.SendToLeader(s.shard, closing)
-		}
+		s.sentClosed, s.closedAt = message.Closed, env.Clock.GetElapsed()
+		s.recentUntil = s.closedAt + closingPeriod
+		s.leader.recentUntil = s.recentUntil
 	}
 }
 

@@ -1,10 +1,13 @@
 // Package hopbatch is the format of the messages of many pairs of nodes on one hop (rule N14, journal/hop-batches.md).
 //
 // A batch is a sequence of runs. A run is the byte 0, its origin and that node's marks, and then the origin's elements.
-// An element is its destination, which is not 0, the relay after the next one or 0, and a message of package link.
+// An element is twice its destination, which is not 0, the relay after the next one or 0, and a message of package link.
+// An odd number in place of an element is twice a further destination of the last one, plus 1.
 package hopbatch
 
 import (
+	"bytes"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -23,18 +26,33 @@ type Element struct {
 	Message          []byte
 }
 
+// Writer encodes a part of a batch. The zero value is empty.
+type Writer struct {
+	wire.Writer
+	// lastVia and lastMessage, which is nil at the start of a run, are those of the last element.
+	lastVia     ident.NodeID
+	lastMessage []byte
+}
+
 // PutRun begins a run.
-func PutRun(w *wire.Writer, run Run) {
+func (w *Writer) PutRun(run Run) {
 	w.PutByte(0)
 	w.PutUint32(uint32(run.Origin))
 	w.PutBytes(run.Marks)
+	w.lastMessage = nil
 }
 
-// PutElement appends an element to the last run.
-func PutElement(w *wire.Writer, element Element) {
-	w.PutUint32(uint32(element.Destination))
+// PutElement appends an element to the last run. It reports that the element is only a further destination of the last one.
+func (w *Writer) PutElement(element Element) (isCopy bool) {
+	if element.Via == w.lastVia && bytes.Equal(element.Message, w.lastMessage) {
+		w.PutUint32(uint32(element.Destination)<<1 | 1)
+		return true
+	}
+	w.PutUint32(uint32(element.Destination) << 1)
 	w.PutUint32(uint32(element.Via))
 	w.PutBytes(element.Message)
+	w.lastVia, w.lastMessage = element.Via, w.Data[len(w.Data)-len(element.Message):]
+	return false
 }
 
 // Reader decodes a batch. Its results alias the batch.
@@ -44,6 +62,8 @@ type Reader struct {
 	Run      Run
 	RunCount int
 	Element  Element
+	// IsCopy reports that Element is a further destination of the previous one.
+	IsCopy bool
 }
 
 // NewReader returns a Reader before the first element of the protocol.HopBatch with the given encoded fields.
@@ -58,13 +78,15 @@ func NewReader(fields []byte) Reader {
 // ReadElement sets Element to the next one. It reports false at the end, and at malformed data.
 func (r *Reader) ReadElement() (exists bool) {
 	for data := &r.reader; data.HasMore(); {
-		destination := ident.NodeID(data.GetUint32())
-		if destination == 0 {
-			r.Run = Run{Origin: ident.NodeID(data.GetUint32()), Marks: data.GetBytes()}
+		prefix := data.GetUint32()
+		if prefix == 0 {
+			r.Run, r.Element = Run{Origin: ident.NodeID(data.GetUint32()), Marks: data.GetBytes()}, Element{}
 			r.RunCount++
 			continue
 		}
-		r.Element = Element{Destination: destination, Via: ident.NodeID(data.GetUint32()), Message: data.GetBytes()}
+		if r.Element.Destination, r.IsCopy = ident.NodeID(prefix>>1), prefix&1 != 0; !r.IsCopy {
+			r.Element.Via, r.Element.Message = ident.NodeID(data.GetUint32()), data.GetBytes()
+		}
 		if r.RunCount == 0 || len(r.Element.Message) == 0 {
 			data.Fail()
 		}

@@ -35,7 +35,7 @@ type Marks interface {
 // hopQueue has the elements that wait for one link.
 type hopQueue struct {
 	// own has this node's elements without their run, and forwarded the runs of other nodes.
-	own, forwarded wire.Writer
+	own, forwarded hopbatch.Writer
 	// runNumber identifies the last run in forwarded.
 	runNumber uint64
 	// hasOtherKind reports an element that is no part of an extension round.
@@ -51,7 +51,8 @@ type hopBatches struct {
 	attachments []ident.GroupID
 	// runCount counts the received runs, and mergedRun is the number of the last one whose marks were merged.
 	runCount, mergedRun uint64
-	marks, payload      wire.Writer
+	marks               wire.Writer
+	payload             hopbatch.Writer
 	marksReader         wire.Reader
 	message             protocol.HopBatch
 }
@@ -82,7 +83,10 @@ func (s *Set) tryQueueElement(destination ident.NodeID, message []byte) (isQueue
 		s.scheduleFlush(l)
 		return false
 	}
-	hopbatch.PutElement(&s.getHopQueue(l, message).own, hopbatch.Element{Destination: destination, Via: via, Message: message})
+	isCopy := s.getHopQueue(l, message).own.PutElement(hopbatch.Element{Destination: destination, Via: via, Message: message})
+	if isCopy {
+		return true
+	}
 	counters := s.config.Counters
 	counters.Elements++
 	counters.Sent.Bytes += uint64(len(message))
@@ -139,10 +143,10 @@ func (s *Set) forwardElement(run hopbatch.Run, runNumber uint64, element hopbatc
 	q := s.getHopQueue(s.getLink(next), element.Message)
 	if q.runNumber != runNumber {
 		q.runNumber = runNumber
-		hopbatch.PutRun(&q.forwarded, run)
+		q.forwarded.PutRun(run)
 	}
 	element.Via = 0
-	hopbatch.PutElement(&q.forwarded, element)
+	q.forwarded.PutElement(element)
 }
 
 // flushBatches passes the batches that are due to their links, and returns the time until the next one is, at most limit.
@@ -165,11 +169,11 @@ func (s *Set) flushBatches(limit time.Duration) time.Duration {
 }
 
 // emptyBuffer keeps the memory of w unless a burst has made that large.
-func emptyBuffer(w wire.Writer) wire.Writer {
+func emptyBuffer(w hopbatch.Writer) hopbatch.Writer {
 	if cap(w.Data) > maxBodyBytes {
-		return wire.Writer{}
+		return hopbatch.Writer{}
 	}
-	return wire.Writer{Data: w.Data[:0]}
+	return hopbatch.Writer{Writer: wire.Writer{Data: w.Data[:0]}}
 }
 
 func (s *Set) sendBatch(l *link) {
@@ -183,7 +187,7 @@ func (s *Set) sendBatch(l *link) {
 	if len(q.own.Data) > 0 {
 		b.marks.Data = b.marks.Data[:0]
 		s.config.Marks.EncodeSection(&b.marks, s.config.Self)
-		hopbatch.PutRun(&b.payload, hopbatch.Run{Origin: s.config.Self, Marks: b.marks.Data})
+		b.payload.PutRun(hopbatch.Run{Origin: s.config.Self, Marks: b.marks.Data})
 	}
 	b.payload.Data = append(append(b.payload.Data, q.own.Data...), q.forwarded.Data...)
 	b.message.Payload = b.payload.Data

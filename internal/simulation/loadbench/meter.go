@@ -112,6 +112,9 @@ func (m *meter) countBatch(from ident.NodeID, fields []byte) {
 	m.countMessage(protocol.MessageHopBatch, 0)
 	// The sender's own run is the first.
 	for r := hopbatch.NewReader(fields); r.ReadElement() && r.Run.Origin == from; {
+		if r.IsCopy {
+			continue
+		}
 		_, kind, _ := link.GetMessage(&wire.Reader{Data: r.Element.Message})
 		m.elementCounts[kind]++
 		m.kinds[kind].Bytes += uint64(len(r.Element.Message))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 )
 
@@ -35,9 +34,7 @@ func TestClosedTimestampsDoNotGrowWithTheShards(t *testing.T) {
 		report := runBenchmark(t, fmt.Sprint("-max-direct-machines 0 -warm-up 1s -duration 1s -machines ", machineCount))
 		return report.PerBooking.findKind(protocol.MessageOutcomes).Elements
 	}
-	var violation error
 	if few, many := countElements(4), countElements(8); many > 1.2*few {
-		violation = fmt.Errorf("a booking needs %.0f outcomes with 4 shards a site and %.0f with 8, expected at most a fifth more", few, many)
+		t.Errorf("a booking needs %.0f outcomes with 4 shards a site and %.0f with 8, expected at most a fifth more", few, many)
 	}
-	knownbug.ExpectFailure(t, "closed-timestamps-grow-with-shards", violation)
 }
