@@ -1,0 +1,87 @@
+# Where the time goes
+
+## Questions
+
+One machine cannot offer 60,000 bookings a second, so these need 40 servers of 8 cores and six generators.
+
+1. Which stages make up the median and the p99 of a booking in `mix` and `uneven`, and how much of the tail do the exhausted records cause?
+2. What do the machines do meanwhile, and why are the last ones last, also when the busiest site fails?
+3. Does this engine still collapse on three cores, where b7c16c1d did not?
+
+## Method
+
+The commit is 3cf9fe6b, with default settings. `benchmarks/cluster.sh` gave each run an empty cluster, 10 s of warm-up and a fresh seed. Every run verified, and none was void. All runs are listed.
+The machines are virtual and were taken as they came. Their speeds can differ by a factor of 2, and their network is a tunnel that uses the same cores. *Steal* is the number of cores that the hosts withheld from the median and from the worst server.
+
+The stages are those of the benchmark's report, for committed attempts. The machines' times are from `/proc/stat`, over the first 25 measured seconds. All nodes recorded a CPU profile for 8 s in `mix`, in the second `uneven` and on three cores.
+
+## The limit
+
+A booking needs about **110 ms**: 80 ms to its farthest site, 10 ms for the quorum round of that shard, 10 ms for that of the decision, and 10 ms for the real network and the syncs.
+The real network's least round trip was 2 ms, and a booking has three round trips and two syncs in sequence. A fresh quote needs one wide-area round, so about 85 ms.
+
+## The table
+
+| 45 s of | `mix`, 62,000/s | `uneven`, 60,000/s | `uneven` again | `uneven --no-exhausted-records` |
+| --- | --- | --- | --- | --- |
+| Goodput | 60,238 | 50,522 | 50,441 | 58,614 |
+| Booking p50 / p99, ms | 158 / **291** | 156 / **327** | 166 / **317** | 167 / **330** |
+| p99 as a multiple of the limit | 2.6 | 3.0 | 2.9 | 3.0 |
+| Failed bookings | 0 | 7 | 3 | 1 |
+| Quote p50 / p99 | 182 / 286 | 179 / 287 | 192 / 304 | 189 / 319 |
+| Cancel p50 / p99 | 247 / 386 | 246 / 401 | 258 / 407 | 261 / 426 |
+| Exhausted records: p99; failed | | 1,226; 16% | 1,183; 10% | |
+| Node CPU for each booking, ms | 0.78 | 0.91 | 0.94 | 0.79 |
+| Steal | 1.1, 4.8 | 0.8, 5.0 | 1.1, 4.9 | 1.4, 4.9 |
+| **A booking's stages:** p50 / p99 (mean of those over 200 ms) | | | | |
+| Admission | 0 / 0 (5) | 0 / 29 (15) | 0 / 40 (12) | 0 / 25 (7) |
+| Before the last call, with earlier rounds | 0 / 0 (11) | 0 / 136 (86) | 0 / 124 (34) | 0 / 68 (16) |
+| Wide-area delay of the last call | 68 / 80 (52) | 68 / 80 (49) | 68 / 80 (50) | 64 / 80 (54) |
+| Its procedure, with waits for locks | 0 / 76 (11) | 0 / 184 (92) | 0 / 192 (57) | 0 / 64 (8) |
+| Its batching, queues and replication | **56 / 176** (136) | **52 / 136** (84) | **62 / 176** (113) | **64 / 176** (124) |
+| After the call | 5 / 11 (5) | 5 / 11 (5) | 5 / 11 (5) | 5 / 11 (5) |
+| Decision | 17 / 34 (22) | 17 / 32 (20) | 18 / 40 (24) | 19 / 44 (26) |
+| **A quote's stages:** p50 / p99 | | | | |
+| Wide-area delay | 54 / 80 | 54 / 80 | 54 / 80 | 54 / 80 |
+| At the shard | **88 / 168** | **88 / 144** | **96 / 176** | **96 / 168** |
+| Batching and queues | 24 / 68 | 22 / 64 | 26 / 68 | 24 / 72 |
+
+The latencies of `uneven` omit requests for exhausted records, but its stages include those that committed. Its goodput omits the bookings that sold-out records reject.
+
+| % of a machine's 8 cores: median, 90th percentile, highest | `mix` | `uneven` | `uneven` again |
+| --- | --- | --- | --- |
+| The node computes | 11, 17, 18 | 10, 23, 25 | 12, 18, 24 |
+| The node is in the kernel | 4, 5, 6 | 3, 5, 5 | 4, 5, 6 |
+| Sending: the tunnel and interrupts | 12, 14, 15 | 11, 14, 16 | 12, 14, 15 |
+| Waits for the disk | 2, 2, 3 | 1, 2, 3 | 1, 2, 3 |
+| Withheld by the host | 14, 34, 65 | 10, 46, 63 | 15, 51, 61 |
+| Idle | 57, 75, 78 | 61, 75, 80 | 56, 72, 76 |
+
+## Why the last ones were last
+
+**The machines mostly wait.** The nodes used 47 of 320 cores, and no listed executor was saturated for more than 9% of the time.
+
+- **The typical booking** loses about 40 ms inside its last call, which takes 52 to 64 ms where one quorum round and a sync need 15. A quote's call replicates nothing and still has 22 to 26 ms of batching and queues.
+- **The tail comes mostly from a few slow machines that still lead their shards.** In `mix`, two machines that lost 2.0 and 2.7 cores were last for 53% of the late bookings, with little work.
+  One that lost 2.6 was last for 33% in the second `uneven`, and one that lost 3.8 for 36% without exhausted records. Placement did avoid the machine that lost 5.
+- **More work comes second.** The busiest site's node was last for 25% and 17% of the late bookings of `uneven`. Its coordinator's executor was 65% busy.
+- **The exhausted records do not explain the others' tail.** The p99 was the same without them, although that run had more steal.
+- **Quotes miss the service level too.** They wait at the shard for longer than they travel.
+
+## A failure at the peak
+
+`site-outage --fault kill` ran beside `uneven` for 40 s, with a steal of 1.3 and 4.9. Bookings had a p50 of 187 ms and a p99 of 1,237 ms, and 334 of 2.0 million failed. The last lock went in 0.44 s.
+T7 is missed: 90% of the bookings were timely again only after 9 s, and the slowest request took 5.1 s.
+
+**The node's return hurt as much as its death.** From 4 s after the restart until the end, 9 s later, only a fifth to two thirds of the bookings were timely. The restarted node used 5.5 cores. We did not trace that.
+
+## Three cores
+
+The nodes were confined to three cores for 25 s of `mix` at 62,000/s. The tunnel kept the other five, so this is milder than [machines of three cores](release-runs-on-forty-machines.md#machines-of-three-cores).
+
+| one run of | goodput | booking p50 / p99, ms | node CPU, ms | the listed nodes' loops, busy | steal |
+| --- | --- | --- | --- | --- | --- |
+| 3cf9fe6b | 59,905 | 189 / 426 | 0.651 | 29 to 43% | 1.7, 4.6 |
+| b7c16c1d | 59,965 | 161 / 281 | 0.594 | 21 to 31% | 1.2, 4.6 |
+
+Neither collapsed. The newer commit was slower, but it also had more steal, so one pair does not show a regression.
