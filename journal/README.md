@@ -133,6 +133,7 @@ the choice.
 - [Restored checks](restored-checks.md)
 - [Retention and incremental backups](retention.md)
 - [Clients, ports and roots](root-path.md)
+- [Runs on 480 machines](runs-on-480-machines.md)
 - [Relays and hop batches on separate machines](runs-on-many-machines.md)
 - [Which runtime tricks repeat their gain](runtime-tricks.md)
 - [Scaling to 1,000 machines](scaling.md)
@@ -168,6 +169,7 @@ the choice.
 - [Uneven workloads and operation sizes](uneven-workloads.md)
 - [Upgrading a cluster whose forced recovery is unfinished](upgrade-during-a-recovery.md)
 - [Tests of real nodes in virtual time](virtual-time-tests.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Write-ahead log](write-ahead-log.md)
 
 ## Bugs
