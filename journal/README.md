@@ -25,6 +25,7 @@ the choice.
 - [Caveats of the manual](caveats.md)
 - [Change feed](change-feed.md)
 - [Checkpoint store](checkpoint-store.md)
+- [Checks that could not fail](checks-that-could-not-fail.md)
 - [A child's outcome](child-outcome.md)
 - [Client authentication](client-authentication.md)
 - [One rule for a client's errors](client-error-rule.md)

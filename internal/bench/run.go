@@ -29,6 +29,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/bench/testbed"
 	"github.com/galloway-freight/fencetx/internal/bench/workload"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
 )
 
@@ -142,6 +143,9 @@ func (r *run) connectCluster(ctx context.Context) (err error) {
 		r.cluster.LargeSite = r.findRankedSite(0, r.cluster.SiteCount)
 		r.cluster.LargeSiteProcessorCount = scenarios[r.scenario].faultSiteProcessorCount
 		r.cluster.HasLowPriority = scenarios[r.scenario].isSaturating
+		// A cluster of this size would have relays, but not if all its nodes count as one machine.
+		r.cluster.HasSeparateMachines = runtime.GOOS == "linux" && r.cluster.NodesPerSite > 1 &&
+			r.cluster.SiteCount*r.cluster.NodesPerSite > protocol.NewSettings().MaxDirectMachines
 		r.shortenReplacementDelay()
 		r.bed, err = testbed.Start(ctx, r.cluster)
 	}

@@ -92,7 +92,9 @@ func newDeployment(t *testing.T, settings string, extraNodeCount int) *deploymen
 		settings += "\n[tuning]"
 	}
 	// On a busy machine, a node may count as slow, and so stay unsettled, for longer than processtest.WaitTimeout.
-	settings = strings.Replace(settings, "[tuning]", "[tuning]\nfixed-placement = true", 1)
+	if !strings.Contains(settings, "fixed-placement") {
+		settings = strings.Replace(settings, "[tuning]", "[tuning]\nfixed-placement = true", 1)
+	}
 	topology := "cluster-id = 'test'\nlog-level = 'debug'\n" + settings + "\n"
 	for index, site := range sites {
 		topology += fmt.Sprintf("[[sites]]\nname = %q\ncoordinators = 1\nnodes = [%s]\n", site, members[index])

@@ -83,7 +83,8 @@ func waitForSeries(t *testing.T, address, query string) {
 func TestPrometheusAlertsOnAWrongClockAndOnDeadSites(t *testing.T) {
 	t.Parallel()
 	program := findProgram(t, "prometheus")
-	d := startDeployment(t, "enable-fault-injection = true", 0)
+	// With fixed placement no node counts as slow and no frame takes a detour, so two of the alerts could not fire.
+	d := startDeployment(t, "enable-fault-injection = true"+testmode.SelectValue("\n[tuning]\nfixed-placement = false", ""), 0)
 	address := d.startPrometheus(program)
 	for _, metric := range regexp.MustCompile(`fencetx_\w+`).FindAllString(processtest.ReadFile(t, prometheusDirectory+"alerts.yml"), -1) {
 		waitForSeries(t, address, "count(count by (instance) ("+metric+")) == 3")

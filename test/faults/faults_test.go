@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/cli"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 	"github.com/galloway-freight/fencetx/internal/bench"
+	"github.com/galloway-freight/fencetx/internal/testmode"
 	"github.com/galloway-freight/fencetx/internal/verify"
 	"github.com/galloway-freight/fencetx/internal/verify/verifycli"
 	"github.com/galloway-freight/fencetx/test/processtest"
@@ -126,6 +127,29 @@ func TestSplitsKeepThePromises(t *testing.T) {
 		"--history", path, "--data-dir", directory)...)
 	if !bytes.Contains(stdout, []byte("/shard-1 to=")) {
 		t.Errorf("no fault describes a split:\n%s", stdout)
+	}
+	checkHistory(t, path)
+}
+
+// The cluster has 44 machines, so the frames between its sites pass relays.
+func TestRelayedClusterKeepsThePromises(t *testing.T) {
+	const nodeCount = 44
+	if !testmode.IsStrict() || runtime.GOOS != "linux" || runtime.NumCPU() < 16 {
+		t.Skip("the nodes need the strict mode's idle machine, 16 processors and the loopback hosts of Linux")
+	}
+	directory := t.TempDir()
+	path := filepath.Join(directory, "history.jsonl")
+	stdout, _ := runCommand(t, 0, append(strings.Fields("bench --json --scenario faults --seed 1 --sites 4 --nodes-per-site 11 --rtt 2ms-10ms "+
+		"--records-per-site 100 --rate 40 --scale 0.4 --warm-up 1s --duration 15s --tuning checkpoint-interval='1s' --faults kill,pause,partition,link-cut"),
+		"--history", path, "--data-dir", directory)...)
+	var result struct {
+		Resources struct {
+			MaxConnections int `json:"max_node_connections"`
+		}
+	}
+	processtest.RequireNoError(t, json.Unmarshal(stdout, &result))
+	if count := result.Resources.MaxConnections; count == 0 || count >= nodeCount-1 {
+		t.Errorf("the node with the most connections has %d, expected fewer than one to each of the %d others", count, nodeCount-1)
 	}
 	checkHistory(t, path)
 }

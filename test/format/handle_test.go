@@ -52,8 +52,9 @@ func checkUnissuedHandle(t *testing.T, fixturePath string, principalMask byte) e
 	c := startCluster(t, directory, 0)
 	_, _, err = c.client.GetOutcome(c.ctx, expected.Commits[0].Handle)
 	requireNoError(t, err)
-	if outcome, _, err := c.client.GetOutcome(c.ctx, fencetx.Handle(protocol.EncodeHandle(forged))); err == nil && outcome == fencetx.OutcomeAborted {
-		return fmt.Errorf("transaction %s is reported as aborted for a handle that the cluster has not issued", forged.Transaction)
+	outcome, _, err := c.client.GetOutcome(c.ctx, fencetx.Handle(protocol.EncodeHandle(forged)))
+	if err != nil || outcome != fencetx.OutcomeUnknown {
+		return fmt.Errorf("the unissued handle of transaction %s has the outcome %v and the error %v; expected an unknown outcome", forged.Transaction, outcome, err)
 	}
 	return nil
 }

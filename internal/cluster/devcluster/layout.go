@@ -146,6 +146,9 @@ func (l *Layout) assignAddresses(options Options) (err error) {
 	}
 	for index, member := range members {
 		member.ClientAddress, member.PeerAddress = addresses[index], addresses[len(members)+index]
+		if options.HasSeparateMachines {
+			member.PeerAddress = strings.Replace(member.PeerAddress, loopbackHost, fmt.Sprintf("127.1.%d.%d", index/250, index%250+1), 1)
+		}
 	}
 	return nil
 }

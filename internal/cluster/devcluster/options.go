@@ -36,6 +36,9 @@ type Options struct {
 	ShardsPerSite, CoordinatorsPerSite int
 	Elimination                        string
 
+	// HasSeparateMachines gives each node a peer address with its own loopback host, so that it counts as a machine.
+	// Only Linux has such hosts. The value must be the same at every start of one DataDirectory.
+	HasSeparateMachines bool
 	// BasePort is the client port of the first node. The other client ports and then the peer ports
 	// follow it. 0 selects free ports.
 	BasePort int

@@ -38,7 +38,9 @@ func countBlocks() int {
 	return min(count, maxBlockCount)
 }
 
-func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+const loopbackHost = "127.0.0.1"
+
+func formatAddress(port int) string { return fmt.Sprintf("%s:%d", loopbackHost, port) }
 
 // checkPorts returns the addresses of count consecutive ports, or an error if one is in use.
 func checkPorts(firstPort, count int) ([]string, error) {
