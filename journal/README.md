@@ -335,6 +335,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
 - [A gap ended below the commits that it had lost](bug-gap-ends-below-lost-commits.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
+- [A restarted node seemed to use 5.5 cores](bug-load-after-injected-crash.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
 - [`add-site` never finishes with round trips of 300 ms](bug-new-add-site-over-long-round-trips.md)

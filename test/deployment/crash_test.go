@@ -22,11 +22,20 @@ func TestInjectedCrashRestartsTheNodeWithoutAShutdown(t *testing.T) {
 	if err := injectCrash(-time.Second); err == nil || !strings.Contains(err.Error(), "outside the range") {
 		t.Fatalf("a negative downtime returned %v", err)
 	}
+	earlierLoad, err := client.GetLoad(t.Context())
+	processtest.RequireNoError(t, err)
 	// On a busy machine the crash may precede the response.
 	t.Logf("the request returned %v", injectCrash(100*time.Millisecond))
 	d.waitForLog(0, "node started", 2)
 	d.waitUntilSettled()
 	if strings.Contains(processtest.ReadFile(t, d.nodes[0].getLogPath()), "node stopped") {
 		t.Error("the node has shut down cleanly")
+	}
+	load, err := client.GetLoad(t.Context())
+	processtest.RequireNoError(t, err)
+	status, err := client.GetNodeStatus(t.Context())
+	processtest.RequireNoError(t, err)
+	if total := status.Process.CpuTime.AsDuration().Seconds(); earlierLoad.CpuSeconds+load.CpuSeconds > total {
+		t.Errorf("the node reports %v s of CPU before the crash and %v s since, but its process has used %v s", earlierLoad.CpuSeconds, load.CpuSeconds, total)
 	}
 }
