@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -69,4 +70,44 @@ func TestSameNodeReplyBeforeReplication(t *testing.T) {
 	first := root.tryRead(x)
 	s.commitWriter(x, y)
 	s.requireConsistentView(first, root.tryRead(y))
+}
+
+// readWithUncommittedLock cuts X off from its followers, and then lets reader, an activity at X, read x.
+func (s *scenario) readWithUncommittedLock(reader *actor) result {
+	s.t.Helper()
+	s.setClockRate(nodeX, 0.25)
+	s.partitionNode(nodeX, nodeP, nodeQ)
+	return reader.readRecord(x)
+}
+
+func TestOperationWaitsForCallersLocks(t *testing.T) {
+	s := newScenario(t)
+	reader := s.beginRoot(nodeA).callShard(shardX)
+	s.readWithUncommittedLock(reader)
+	if err := reader.tryRead(y).err; err != nil {
+		t.Fatalf("the read of y failed while the lock on x was uncommitted: %v", err)
+	}
+}
+
+func TestProcedurePrecedesCallersLocks(t *testing.T) {
+	s := newScenario(t)
+	reader := s.beginRoot(nodeA).callShard(shardX)
+	first := s.readWithUncommittedLock(reader)
+	child := reader.startCall(activity.Call{Shard: shardY})
+	s.runFor(deliveryDelay)
+	s.deposeShardX()
+	s.requireConsistentView(first, child.tryRead(y))
+}
+
+func TestFactsPrecedeCallersLocks(t *testing.T) {
+	s := newScenario(t)
+	reader := s.beginRoot(nodeA).callShard(shardX)
+	child := reader.callShard(shardY)
+	reader.writeRecords(s.readWithUncommittedLock(reader).value, z)
+	reader.startAccess(z, z.newGet())
+	s.runFor(deliveryDelay)
+	copyOfX := child.startAccess(z, z.newGet())
+	s.runFor(deliveryDelay)
+	s.deposeShardX()
+	s.requireConsistentView(*copyOfX, child.tryRead(y))
 }

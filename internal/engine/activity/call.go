@@ -146,7 +146,7 @@ func (c *Child) setCall(call *Call, flags protocol.CallFlags) {
 	}
 }
 
-// dispatchCall sets the call's deadlines (rule F2) and dispatches it once its caller's locks are committed.
+// dispatchCall sets the call's deadlines (rule F2) and dispatches it, if necessary once its caller's locks are committed.
 func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	t := c.parent.tree
 	c.setCall(call, flags)
@@ -173,10 +173,24 @@ func (c *Child) dispatchCall(call *Call, flags protocol.CallFlags) {
 	}
 	t.scheduleStatus()
 	if t.flags&protocol.CallTracked == 0 && t.isVoting() {
-		// The vote shares the entry that the call waits for, so that the reply needs none of its own.
+		// The vote shares the entry of the caller's locks, so that the reply needs none of its own.
 		t.registration.Prepare()
 	}
-	t.registration.WaitDurable((*callEvents)(c))
+	t.hasCalledProcedure = t.hasCalledProcedure || c.mayRunProcedure()
+	if c.needsCommittedLocks() {
+		t.registration.WaitDurable((*callEvents)(c))
+		return
+	}
+	t.registration.LogLocks()
+	c.routeCall()
+}
+
+// needsCommittedLocks reports whether a nested call could pass its caller's view to a procedure, which the caller's lease
+// does not fence (rule F4). Its facts let an earlier call read the writes of settled siblings. The shard of a tracked call
+// must have logged it (rule F8).
+func (c *Child) needsCommittedLocks() bool {
+	informsProcedure := c.parent.tree.hasCalledProcedure && c.getExtra().facts != nil
+	return c.mayRunProcedure() || informsProcedure || c.flags&protocol.CallTracked != 0
 }
 
 func (c *Child) setDeadlines(timeout time.Duration) {

@@ -80,6 +80,8 @@ type tree struct {
 	// hasAccessed and hasWritten describe the operations at the hosting shard.
 	hasAccessed, hasWritten bool
 	isReplyPending          bool
+	// hasCalledProcedure reports that a remote call of the tree may have started a procedure.
+	hasCalledProcedure bool
 	// isRecyclable marks a call whose tree no user code can reach.
 	isRecyclable bool
 	// reportedStatus is that of the last protocol.RequiredFailure, which is unacknowledged if isFailureReportPending.

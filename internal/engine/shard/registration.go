@@ -163,13 +163,24 @@ func (l *Leader) prepareTransaction(t *transaction) {
 	}
 }
 
+// LogLocks adds the transaction's locks and vote to the open entry, so that a later WaitDurable is shorter.
+func (r *ActivityRegistration) LogLocks() {
+	if r.transaction != nil && !r.isRemote {
+		r.leader.logChanges(r.transaction)
+	}
+}
+
+func (l *Leader) logChanges(t *transaction) {
+	if t.isHeaderDirty || t.HasUnloggedGrants() || !t.isLogged {
+		l.logTransaction(t)
+	}
+}
+
 // waitForLog is WaitDurable at a leader that still proposes entries.
 func (r *ActivityRegistration) waitForLog(waiter DurableWaiter) {
 	batch := r.readIndexBatch
 	if t := r.transaction; t != nil {
-		if t.isHeaderDirty || t.HasUnloggedGrants() || !t.isLogged {
-			r.leader.logTransaction(t)
-		}
+		r.leader.logChanges(t)
 		batch = max(batch, t.batch)
 		if t.IsPrepared() && t.IsSweeping() {
 			// A snapshot passes a lock that does not show the vote yet, so the commit timestamp must be later.
