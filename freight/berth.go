@@ -16,9 +16,7 @@ type berthClaim struct {
 	skipLocked   bool
 	// isOverlapping marks a claim that follows an earlier request of its booking for one of its windows.
 	isOverlapping bool
-	// isRequired makes the insert of the last choice a required operation.
-	isRequired bool
-	choices    []BerthWindow
+	choices       []BerthWindow
 }
 
 func newBerthClaim(booking *Booking, requestIndex int) berthClaim {
@@ -28,7 +26,7 @@ func newBerthClaim(booking *Booking, requestIndex int) berthClaim {
 
 func (c berthClaim) AppendBinary(data []byte) ([]byte, error) {
 	data = appendIndex(appendString(data, c.bookingID), c.requestIndex)
-	data = appendBool(appendBool(appendBool(data, c.skipLocked), c.isOverlapping), c.isRequired)
+	data = appendBool(appendBool(data, c.skipLocked), c.isOverlapping)
 	return appendWindows(data, c.choices), nil
 }
 
@@ -39,7 +37,7 @@ func (c *berthClaim) UnmarshalBinary(data []byte) (err error) {
 
 func decodeBerthClaim(data string) (berthClaim, error) {
 	d := decoder{data: data}
-	claim := berthClaim{d.readString(), d.readIndex(MaxBerthRequests), d.readBool(), d.readBool(), d.readBool(), d.readWindows(MaxChoices)}
+	claim := berthClaim{d.readString(), d.readIndex(MaxBerthRequests), d.readBool(), d.readBool(), d.readWindows(MaxChoices)}
 	if len(claim.choices) == 0 {
 		d.markFailed()
 	}
@@ -59,17 +57,12 @@ func getLockOptions(skipsLocked, isRequired bool) []fencetx.LockOption {
 	return options
 }
 
-func (c berthClaim) getLockOptions(choiceIndex int) []fencetx.LockOption {
-	return getLockOptions(c.skipLocked, c.isRequired && choiceIndex == len(c.choices)-1)
-}
-
 // queueClaim adds the insert of the first choice of op and, if there are others, their fallback. An insert that
 // finds a holder takes a shared lock, so bookings and holds that find the same window taken do not conflict.
 func (f *fanOut) queueClaim(op *operation) (hasFallback bool) {
 	f.claim = newBerthClaim(&f.id.booking, int(op.entryIndex))
-	f.claim.isRequired = f.id.isRequired
 	f.holder = append(f.holder[:0], f.claim.bookingID...)
-	f.batch.QueueInsert(op.key, f.holder, f.claim.getLockOptions(0)...)
+	f.batch.QueueInsert(op.key, f.holder, getLockOptions(f.claim.skipLocked, f.id.isRequired && len(f.claim.choices) == 1)...)
 	hasFallback = len(f.claim.choices) > 1 && !f.hasLongFallback(op)
 	if hasFallback {
 		claimProcedure.QueueFallback(&f.batch, &f.claim)
@@ -121,9 +114,7 @@ func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes 
 	var refused []*outcome
 	for index, result := range outcomes {
 		if op := &f.operations[result.index]; result.status == outcomeRefused && f.hasLongFallback(op) {
-			claim := newBerthClaim(&f.id.booking, int(op.entryIndex))
-			claim.isRequired = f.id.isRequired
-			calls = append(calls, fencetx.Call[berthClaim]{At: op.key, Input: claim})
+			calls = append(calls, fencetx.Call[berthClaim]{At: op.key, Input: newBerthClaim(&f.id.booking, int(op.entryIndex))})
 			refused = append(refused, &outcomes[index])
 		}
 	}
@@ -131,9 +122,6 @@ func (f *fanOut) runLongFallbacks(ctx context.Context, tx *fencetx.Tx, outcomes 
 		return nil
 	}
 	for index, result := range runLongClaims(ctx, tx, calls...) {
-		if errors.Is(result.Err, fencetx.ErrWithdrawn) {
-			result.Output, result.Err = outcome{status: outcomeWithdrawn}, nil
-		}
 		refused[index].status, refused[index].number = result.Output.status, result.Output.number
 		err = selectError(err, result.Err)
 	}
@@ -170,7 +158,8 @@ func classifyInsertion(insertion fencetx.Insertion, err error, bookingID string)
 }
 
 // claimWindow runs at the shard of the first choice. It takes the first free window after that one or, for an
-// overlapping claim, from that one on.
+// overlapping claim, from that one on. Its inserts are not required operations, because a procedure gets the failure of
+// one only after a round trip to the root, which its reply would have to follow.
 func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome, error) {
 	for index, choice := range claim.choices {
 		if index == 0 && !claim.isOverlapping || slices.Contains(claim.choices[:index], choice) {
@@ -184,7 +173,7 @@ func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome
 				return outcome{}, err
 			}
 		}
-		insertion, err := tx.Insert(ctx, GetWindowKey(choice), []byte(claim.bookingID), claim.getLockOptions(index)...)
+		insertion, err := tx.Insert(ctx, GetWindowKey(choice), []byte(claim.bookingID), getLockOptions(claim.skipLocked, false)...)
 		status, err := classifyInsertion(insertion, err, claim.bookingID)
 		if status == outcomeDone || status == outcomeExists && !claim.isOverlapping {
 			return outcome{status: status, number: int64(index)}, err

@@ -12,9 +12,11 @@ import (
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
+const distantRoundTrip = 120 * time.Millisecond
+
 // newDistantFixture returns a cluster on which 15 remote steps in turn exceed the deadline.
 func newDistantFixture(t *testing.T, nodesPerSite int) *fixture {
-	return newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: 120 * time.Millisecond, NodesPerSite: nodesPerSite, StableLeaders: true}))
+	return newFixture(t, startCluster(t, fencetxtest.Options{RoundTrip: distantRoundTrip, NodesPerSite: nodesPerSite, StableLeaders: true}))
 }
 
 func withEachWindow(windows []freight.BerthWindow) bookingPart {
@@ -130,4 +132,24 @@ func testOverlappingClaimsExceedDeadlineInHold(t *testing.T) {
 	booking := f.newBooking("bk", slices.Repeat([]bookingPart{withBerth(choices...)}, len(choices))...)
 	hold := f.expectStatus(freight.StatusHeld, choices...)(f.client.Hold(f.ctx, booking))
 	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, hold.HoldID))
+}
+
+// The times are virtual. Both bookings take the same path, and the second finds its last choice taken too.
+func TestRejectionOfTakenBerthsTakesNoFurtherRound(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		f := newDistantFixture(t, 1)
+		windows := f.createWindows(siteB, siteB)
+		f.commitBooking(f.newBooking("first", withBerth(windows[0])), windows[0])
+		timeBooking := func(id string, expected freight.Status, berths ...freight.BerthWindow) time.Duration {
+			// The pause lets the locks of the previous booking go.
+			time.Sleep(time.Second)
+			start := time.Now()
+			f.expectStatus(expected, berths...)(f.client.Book(f.ctx, f.newBooking(id, withBerth(windows...))))
+			return time.Since(start)
+		}
+		commit, rejection := timeBooking("second", freight.StatusCommitted, windows[1]), timeBooking("third", freight.StatusRejected)
+		if rejection > commit+distantRoundTrip/2 {
+			t.Errorf("the rejection took %s and the commit %s, with a round trip of %s", rejection, commit, distantRoundTrip)
+		}
+	})
 }
