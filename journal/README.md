@@ -134,6 +134,7 @@ the choice.
 - [Restored checks](restored-checks.md)
 - [Retention and incremental backups](retention.md)
 - [Clients, ports and roots](root-path.md)
+- [Rounds and quorums in sequence](rounds-in-sequence.md)
 - [Runs on 480 machines](runs-on-480-machines.md)
 - [Relays and hop batches on separate machines](runs-on-many-machines.md)
 - [Which runtime tricks repeat their gain](runtime-tricks.md)
