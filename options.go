@@ -41,7 +41,8 @@ func SkipLocked() LockOption {
 // In return an exhausted counter answers any number of requests while others refund it. An ErrOutOfBounds stays
 // true until the transaction ends, as it does without this option.
 //
-// An operation that is interrupted because its activity has ended, other than by a timeout, does not count as failed.
+// An operation that is interrupted because its activity was aborted or cancelled does not count as failed. One whose
+// subtransaction or call times out or is lost does, even after its success, once the caller has learned of its start.
 // In an interactive transaction, a refusal for overload aborts the transaction. After an error that no shard has
 // decided, a Session whose top-level handle is shared, or that was resumed, aborts the whole transaction at once. Its
 // error is ErrOutcomeUnknown unless the coordinator confirms that abort, because another holder may then commit.

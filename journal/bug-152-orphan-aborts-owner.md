@@ -19,7 +19,7 @@ The default is now the opposite: the coordinator reports an orphan, and ignores 
 The child's timeout also has the reason `deadline_exceeded`, so the engine counts the operation before it answers. The reason alone would have left every other cause unsafe (`TestChildTimeoutHidesRequiredFailure`).
 
 The same tester's orphan learned of its abort from a `Cancel`, took that for its own failure, and aborted its owner. That answer now reports the orphan too (`TestFailedRequestOfOrphanAbortsOwner`).
-After a refused `Commit` it still aborts its owner, which is the known issue `orphan-commit-aborts-owner`. A timeout that interrupts a required operation inside a called procedure may not count, as before; the manual now says so.
+After a refused `Commit` it still aborts its owner, which is the known issue `orphan-commit-aborts-owner`. A timeout inside a called procedure was [fixed later](bug-timeout-hides-required-operation.md).
 
 **The renewal.** A `Commit` with an ended context sent nothing and left the session open, but removed it from the renewer. Now only an outcome, known or unknown, does that.
 

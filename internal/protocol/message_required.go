@@ -81,3 +81,28 @@ func (m *RequiredFailureAck) Encode(w *wire.Writer) { putActivityID(w, m.Activit
 
 // Decode implements Message.
 func (m *RequiredFailureAck) Decode(r *wire.Reader) { m.Activity = getActivityID(r) }
+
+// RequiredStart tells the caller of a running procedure that its subtree has started its first required operation.
+type RequiredStart struct{ Activity ActivityID }
+
+// MessageRequiredStart is the kind of RequiredStart.
+const MessageRequiredStart MessageKind = 47
+
+var _ = registerMessage[RequiredStart]()
+
+// GetKind implements Message.
+func (*RequiredStart) GetKind() MessageKind { return MessageRequiredStart }
+
+// GetRouting implements Message.
+func (m *RequiredStart) GetRouting() Routing {
+	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction)}
+}
+
+// IsValid implements Message.
+func (*RequiredStart) IsValid(KnownIDs) bool { return true }
+
+// Encode implements Message.
+func (m *RequiredStart) Encode(w *wire.Writer) { putActivityID(w, m.Activity) }
+
+// Decode implements Message.
+func (m *RequiredStart) Decode(r *wire.Reader) { m.Activity = getActivityID(r) }

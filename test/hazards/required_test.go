@@ -278,3 +278,24 @@ func TestRunChildErrorPrecedesAcknowledgement(t *testing.T) {
 		t.Fatalf("RunChild has the result %v, expected the failure of the decrement", result.err)
 	}
 }
+
+// The call's only report is that of the operation's start. Its node then fails, and the root outlives the call.
+func TestLostCallHidesRequiredOperation(t *testing.T) {
+	for name, loseCall := range map[string]func(*scenario){
+		"partition": func(s *scenario) { s.partitionNode(nodeY, nodeA) },
+		"restart":   func(s *scenario) { s.restartNode(nodeY) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.createCounters(1, y)
+			root := s.beginRoot(nodeA)
+			callee := root.callWithTimeout(shardY, deadline/2)
+			callee.executeAccess(y, y.newRequiredDecrement())
+			s.runFor(deliveryDelay)
+			loseCall(s)
+			s.requireSetup(callee.receiveReply() != nil, "the call succeeded")
+			root.writeRecords(1, x)
+			root.requireRequiredFailure()
+		})
+	}
+}

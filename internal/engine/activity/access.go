@@ -49,6 +49,9 @@ func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation,
 	if !isInPlace {
 		return a.runAccessCall(group, operation, caller)
 	}
+	if operation.IsRequired && a.phase == phaseRunning {
+		a.recordRequiredStart()
+	}
 	access := &r.access
 	*access = lock.Access{Operation: *operation}
 	isFinished := a.tryAccess(access)

@@ -111,6 +111,9 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 	if !c.isRunning() {
 		return
 	}
+	if c.hasRequiredOperation {
+		a.recordRequiredStart()
+	}
 	if isCompleted := c.tryCopies(call); isCompleted {
 		return
 	}

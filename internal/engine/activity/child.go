@@ -36,6 +36,8 @@ type Child struct {
 	hasWrites bool
 	// hasUndecidedFailure marks a running selector with a required failure in an alternative, and a call that contains one.
 	hasUndecidedFailure bool
+	// containsRequiredOperation marks a subtransaction or a called procedure in whose subtree a required operation has started.
+	containsRequiredOperation bool
 	// omitsClient is hosting.Call.OmitsCaller.
 	omitsClient bool
 	call

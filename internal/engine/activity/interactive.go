@@ -242,6 +242,7 @@ type childTicket Child
 
 func (c *childTicket) Cancel() {
 	child := (*Child)(c)
+	child.recordAbandonedRequest()
 	child.interruptChild(appendWait(protocol.ErrRequestCanceled, child.describeWait()))
 }
 

@@ -79,6 +79,8 @@ func (c *Child) failChild(status nesting.Status, err *txerror.Error) {
 	c.settleChild(status)
 	if c.hasRequiredOperation {
 		c.parent.recordRequiredFailure()
+	} else if c.hasLostRequiredOperation(status, err) {
+		c.inheritRequiredFailure()
 	}
 }
 

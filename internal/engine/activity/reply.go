@@ -109,7 +109,7 @@ func (c *Child) addReportedParticipant(reported protocol.Participant) {
 	p.limitRelease(c.release)
 }
 
-// inheritRequiredFailure records a required failure that the callee of c has reported.
+// inheritRequiredFailure records a required failure in the subtree of c.
 func (c *Child) inheritRequiredFailure() {
 	c.flags |= protocol.CallRequiredFailed
 	if c.parent.isSelector {

@@ -28,10 +28,9 @@ func (a *Activity) FailRequirement() {
 	a.parkForFailureAck()
 }
 
-// recordRequiredFailure ignores an operation that the end of a has interrupted, unless that is a timeout.
+// recordRequiredFailure ignores an operation that the end of a has interrupted. After a timeout, the parent of a counts it.
 func (a *Activity) recordRequiredFailure() {
-	hasTimedOut := a.phase == phaseEnding && a.isFenced && a.self != nil && a.err.Reason == txerror.ReasonDeadlineExceeded
-	if (a.phase == phaseRunning || hasTimedOut) && !a.IsSnapshot() {
+	if a.phase == phaseRunning && !a.IsSnapshot() {
 		a.markRequiredFailure()
 	}
 }

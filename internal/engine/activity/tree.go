@@ -87,6 +87,8 @@ type tree struct {
 	// reportedStatus is that of the last protocol.RequiredFailure, which is unacknowledged if isFailureReportPending.
 	reportedStatus         protocol.RequiredStatus
 	isFailureReportPending bool
+	// hasReportedRequiredStart reports that the tree has sent its protocol.RequiredStart.
+	hasReportedRequiredStart bool
 	// undecidedFailureCount counts the children with hasUndecidedFailure.
 	undecidedFailureCount int32
 	// reporter is nil until a protocol.CallStatus is scheduled.

@@ -74,20 +74,7 @@ func testInterruptedRequirementAbortsSession(t *testing.T) {
 	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client := cluster.Dial(0)
 	_, key, _ := fixture.NewKeys(t)
-	// A procedure does not wait for the lock of a session, so another procedure has it.
-	locked, release, released := make(chan error, 1), make(chan struct{}), make(chan error)
-	go func() {
-		released <- fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error {
-			locked <- tx.PutCounter(ctx, key, 1)
-			<-release
-			return nil
-		})
-	}()
-	fixture.RequireNoError(t, fixture.ReceiveValue(ctx, t, locked))
-	defer func() {
-		close(release)
-		fixture.CheckError(t, <-released, nil)
-	}()
+	defer lockInProcedure(ctx, t, client, key)()
 	addRequired := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Add(ctx, key, 1, 0, 9, fencetx.Required()) }
 	addInChild := func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, addRequired) }
 	waitUntilTimeout := func(body fixture.TxFunc) fixture.TxFunc {
