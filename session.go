@@ -3,6 +3,8 @@ package fencetx
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,6 +129,7 @@ func (c *Client) Resume(handle Handle) (*Session, error) {
 		return nil, err
 	}
 	s := c.newSession(parsed, nil)
+	s.holder.id = strconv.FormatUint(rand.Uint64(), 16)
 	s.holder.isShared.Store(true)
 	s.receipts.needsFlush.Store(true)
 	return s, nil
@@ -266,7 +269,7 @@ func (s *Session) sendAbort(ctx context.Context) error {
 	if s.parent == nil && s.principal != nil {
 		s.recordFailure(cause)
 	}
-	request := protocol.Request{Kind: protocol.RequestAbort}
+	request := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(s.holder.id)}
 	if s.parent != nil && hasTimedOut(ctx) {
 		request.Arguments = []byte(protocol.AbortAfterTimeout)
 	}

@@ -96,18 +96,13 @@ func (s *Session) abortTopLevel(ctx context.Context) error {
 		}
 		return nil
 	}
-	scope := protocol.AbortTopLevelUnlessAborted
-	if failure := s.getState().err; failure != nil && failure != error(errRequiredAbort) { //nolint:errorlint // errors.Is matches any abort.
-		// s may have aborted its handle because of that failure.
-		scope = protocol.AbortTopLevel
-	}
 	s.recordFailure(errRequiredAbort)
 	ctx = context.WithoutCancel(ctx)
-	abort := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(scope)}
+	abort := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(protocol.AbortTopLevel + s.holder.id)}
 	if response, err := s.sendUntilDecided(ctx, abort, abortTimeout, nil); err != nil || response.Outcome == protocol.OutcomeOpen {
 		return err
 	}
-	// A coordinator that does not know scope aborts only the handle, and gives the same response.
+	// A coordinator that does not know AbortTopLevel aborts only the handle, and gives the same response.
 	response, err := s.sendUntilDecided(ctx, protocol.Request{Kind: protocol.RequestGetOutcome}, abortTimeout, nil)
 	if err == nil && response.Outcome == protocol.OutcomeOpen {
 		return txerror.New(CodeUnavailable, "the coordinator of transaction %s has aborted only the subtransaction", s.handle.Transaction)

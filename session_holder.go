@@ -19,6 +19,8 @@ import (
 // this Session knows which errors its code has read, and so only its Commit ends barrier.
 type holderState struct {
 	isShared atomic.Bool
+	// id is random in a resumed Session, and otherwise empty. By it the coordinator tells the Session's own abort from another's.
+	id string
 	// shareMutex is held during GetHandle, and openMutex while barrier opens.
 	shareMutex, openMutex requestLock
 	// barrier is an empty subtransaction whose handle nobody else has. It is nil before the holder's first operation and

@@ -19,10 +19,14 @@ The default is now the opposite: the coordinator reports an orphan, and ignores 
 The child's timeout also has the reason `deadline_exceeded`, so the engine counts the operation before it answers. The reason alone would have left every other cause unsafe (`TestChildTimeoutHidesRequiredFailure`).
 
 The same tester's orphan learned of its abort from a `Cancel`, took that for its own failure, and aborted its owner. That answer now reports the orphan too (`TestFailedRequestOfOrphanAbortsOwner`).
-After a refused `Commit` it still aborts its owner, which is the known issue `orphan-commit-aborts-owner`. A timeout inside a called procedure was [fixed later](bug-timeout-hides-required-operation.md).
+A timeout inside a called procedure was [fixed later](bug-timeout-hides-required-operation.md).
+
+**The guess was replaced.** After a refused `Commit` the orphan still aborted its owner. The client took any earlier failure for a sign that it might have aborted the handle itself, and each patch exempted one more failure.
+A `Commit` after an unread error would have needed another: that session does send an abort, after its owner's. Now a resumed session has a random holder ID, and sends it with both aborts. The coordinator keeps the ID of the abort that ended the handle,
+so it knows whose that was. The client's guess and its second kind of top-level abort are gone.
 
 **The renewal.** A `Commit` with an ended context sent nothing and left the session open, but removed it from the renewer. Now only an outcome, known or unknown, does that.
 
-**Cost.** One more value of `Outcome` and two more arguments of an abort. A subtransaction's context ends one round trip later.
+**Cost.** One more value of `Outcome`, and up to 16 bytes in an abort. A subtransaction's context ends one round trip later.
 
 **Tests.** `TestLateServiceAbortsOwner`, `TestInterruptedRequirementAbortsSession` and `TestUnsentCommitStopsRenewal`. `TestOwnAbortHidesRequiredFailure` guards the other direction.

@@ -60,13 +60,10 @@ var ErrRequestCanceled = txerror.New(txerror.Canceled, "the client canceled the 
 // CancelUnread is the Arguments of a RequestCancelChild for a call whose output the client's code has not seen.
 const CancelUnread = "unread"
 
-// The Arguments of a RequestAbort for the top-level transaction of Handle. An orphan must not abort its live ancestors,
-// so the coordinator ignores the request if Handle has aborted, and responds with OutcomeOpen.
-const (
-	AbortTopLevelUnlessAborted = "top-level-unless-aborted"
-	// AbortTopLevel also applies if a RequestAbort of Handle itself has ended it, which the same client may have sent.
-	AbortTopLevel = "top-level"
-)
+// AbortTopLevel starts the Arguments of a RequestAbort for the top-level transaction of Handle. An orphan must not abort
+// its live ancestors, so the coordinator responds with OutcomeOpen if another client has aborted or cancelled Handle.
+// The rest of the Arguments is the sender's holder ID, which is also the Arguments of its aborts of Handle itself.
+const AbortTopLevel = "top-level"
 
 // AbortAfterTimeout is the Arguments of a RequestAbort for a subtransaction whose timeout has passed in the client. The
 // required operations that it interrupts count as failed.

@@ -73,6 +73,8 @@ type childExtra struct {
 	needsFailureAck bool
 	// keepParentArguments are those of the RequestAbort that does not fail the parent, or empty if every abort does.
 	keepParentArguments string
+	// abortArguments are those of the RequestAbort that has ended the child.
+	abortArguments string
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
 }

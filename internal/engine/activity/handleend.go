@@ -1,10 +1,15 @@
 package activity
 
 import (
+	"strings"
+
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
+
+// maxHolderIDBytes bounds the memory that an aborted subtransaction keeps of its client's request.
+const maxHolderIDBytes = 32
 
 // recordFailure makes a rollback-only: its commit, by any holder of its handle, fails with err or an earlier failure.
 func (a *Activity) recordFailure(err *txerror.Error) { a.addChild(&Child{}, err) }
@@ -20,15 +25,19 @@ func (a *Activity) recordLateOperation() {
 
 // endHandle executes a RequestCommit or a RequestAbort on the handle of a.
 func (a *Activity) endHandle(request *protocol.Request, respond func(protocol.Response)) {
-	scope := string(request.Arguments)
-	switch {
-	case request.Kind != protocol.RequestAbort || scope != protocol.AbortTopLevel && scope != protocol.AbortTopLevelUnlessAborted:
+	switch holderID, isTopLevel := strings.CutPrefix(string(request.Arguments), protocol.AbortTopLevel); {
+	case request.Kind != protocol.RequestAbort || !isTopLevel:
 		a.commitOrAbort(request, respond)
-	case a.isDiscardedByClient() && (scope != protocol.AbortTopLevel || a.endedBy != protocol.RequestAbort):
+	case a.isDiscardedByClient() && !a.isAbortedByHolder(holderID):
 		respond(protocol.Response{Outcome: protocol.OutcomeOpen})
 	default:
 		a.tree.top.commitOrAbort(request, respond)
 	}
+}
+
+// isAbortedByHolder reports whether an abort from the holder with holderID has ended the subtransaction a.
+func (a *Activity) isAbortedByHolder(holderID string) bool {
+	return a.endedBy == protocol.RequestAbort && a.self.getExtra().abortArguments == holderID
 }
 
 // isDiscardedByClient reports whether a client has aborted or cancelled the subtransaction a or one around it, other
@@ -51,6 +60,9 @@ func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protoco
 		a.endedBy = request.Kind
 		if !isCommit && a.keepsParent(request) {
 			a.self.outcome.MarkReported()
+		}
+		if !isCommit && a.self != nil && len(request.Arguments) > 0 {
+			a.self.ensureExtra().abortArguments = string(request.Arguments[:min(len(request.Arguments), maxHolderIDBytes)])
 		}
 	}
 	switch {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 	"github.com/galloway-freight/fencetx/test/library/fixture"
@@ -193,7 +192,7 @@ func TestFailedRequestOfOrphanAbortsOwner(t *testing.T) {
 func testFailedRequestOfOrphanAbortsOwner(t *testing.T) {
 	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
 	client := cluster.Dial(0)
-	for _, request := range []string{"Cancel", "Commit"} {
+	for _, request := range []string{"Cancel", "Commit", "Commit after work", "Commit after an unread error"} {
 		virtualtest.RunStep(t, request, func(t *testing.T) {
 			first, second, _ := fixture.NewKeys(t)
 			owner := beginWithWrite(ctx, t, client, first)
@@ -203,7 +202,13 @@ func testFailedRequestOfOrphanAbortsOwner(t *testing.T) {
 				_, err := service.Commit(ctx)
 				fixture.CheckError(t, err, fencetx.ErrAborted)
 			}
-			if request == "Cancel" {
+			switch request {
+			case "Commit after work":
+				fixture.RequireNoError(t, service.PutCounter(ctx, second, 1))
+			case "Commit after an unread error":
+				service.StartChild(ctx, func(context.Context, *fencetx.Tx) error { return fencetx.ErrAborted })
+				time.Sleep(time.Second)
+			case "Cancel":
 				future := service.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, second, 1) })
 				time.Sleep(time.Second)
 				sendRequest = func() { future.Cancel() }
@@ -211,11 +216,8 @@ func testFailedRequestOfOrphanAbortsOwner(t *testing.T) {
 			fixture.RequireNoError(t, child.Abort(ctx))
 			sendRequest()
 			fixture.CheckError(t, service.Add(ctx, second, 1, 0, 9, fencetx.Required()), fencetx.ErrAborted)
-			if _, err := owner.Commit(ctx); request == "Commit" {
-				knownbug.ExpectFailure(t, "orphan-commit-aborts-owner", err)
-			} else {
-				fixture.RequireNoError(t, err)
-			}
+			commitSession(ctx, t, owner)
+			fixture.CheckCounters(ctx, t, client, map[fencetx.Key]int64{first: 1, second: fixture.Absent})
 		})
 	}
 }
