@@ -57,8 +57,10 @@ func checkRoundTrip[T encoding.BinaryAppender, P decodable[T]](t *rapid.T, expec
 
 func TestMessagesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
+		attempt := HoldAttempt{RunID: "0123456789abcdef", UnknownCount: rapid.Uint32().Draw(t, "unknownCount")}
+		checkRoundTrip(t, holdAttemptRequest(attempt))
 		checkRoundTrip(t, bookRequest{drawBooking(t), false, rapid.String().Draw(t, "rejection"),
-			rapid.Make[time.Duration]().Draw(t, "timeout")})
+			rapid.Make[time.Duration]().Draw(t, "timeout"), rapid.SampledFrom([]HoldAttempt{{}, attempt}).Draw(t, "attempt")})
 		checkRoundTrip(t, bookingState{rapid.Make[Status]().Draw(t, "status"), rapid.String().Draw(t, "choices"), rapid.String().Draw(t, "record")})
 		checkRoundTrip(t, amendRequest{rapid.String().Draw(t, "amendmentID"), drawBooking(t)})
 		checkRoundTrip(t, transition{rapid.Make[Status]().Draw(t, "status"), rapid.Bool().Draw(t, "isRepeat")})

@@ -18,7 +18,16 @@ const retryReleaseTimeout = 250 * time.Millisecond
 // StatusHeld with a HoldID, a final rejection, or the current status of an ID that has one. The hold keeps
 // its locks until CommitHold or AbortHold, or until one deadline passes without KeepAlive.
 func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
+	return c.HoldInOrder(ctx, booking, HoldAttempt{})
+}
+
+// HoldInOrder is Hold for a service whose own client may repeat the request. Once it has returned a Result, no copy with
+// the same order.RunID and a lower order.UnknownCount can hold or reject the booking.
+func (c *Client) HoldInOrder(ctx context.Context, booking Booking, order HoldAttempt) (Result, error) {
 	booking, err := c.prepareBooking(ctx, booking)
+	if err == nil {
+		err = c.startHoldAttempt(ctx, order)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -37,10 +46,12 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 			}
 		}
 	}
-	err = repeatWhileUnknown(ctx, func() error { return c.resolveBooking(ctx, bookRequest{booking: booking}, &result, attempt) })
+	err = repeatWhileUnknown(ctx, func() error {
+		return c.resolveBooking(ctx, bookRequest{booking: booking, attempt: order}, &result, attempt)
+	})
 	if errors.Is(err, ErrRejected) {
 		// A hold's ID is not prepared, so a transaction of its own records the rejection.
-		return c.runBook(ctx, bookRequest{booking: booking, rejection: getRejectionReason(err)}, result)
+		return c.runBook(ctx, bookRequest{booking: booking, rejection: getRejectionReason(err), attempt: order}, result)
 	}
 	return finishResult(result, err)
 }

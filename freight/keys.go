@@ -17,6 +17,8 @@ const (
 	bookingPrefix    = "k/" // global: see appendBookingRecord and encodeRejection
 	adjustmentPrefix = "j/" // global: the record version, the SHA-256 digest of the changes, and the reason of a rejection
 	amendmentPrefix  = "m/" // global: as for an adjustment, with the digest of the booking's ID and new content
+	// holdAttemptPrefix is followed by a hexadecimal HoldAttempt.RunID. The record is a global counter.
+	holdAttemptPrefix = "freight.hold/"
 )
 
 var kindPrefixes = [...]string{KindVoyage: voyagePrefix, KindBerth: berthPrefix, KindAccount: accountPrefix}

@@ -1,36 +1,59 @@
 package freight_test
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
 func TestLateHoldRejectsBooking(t *testing.T) { virtualtest.Run(t, testLateHoldRejectsBooking) }
 
-// testLateHoldRejectsBooking delivers one Hold request twice. The second copy arrives while the voyage is sold out.
+// testLateHoldRejectsBooking delivers two earlier copies of a hold after its repeat: while the slot is free, and while
+// the voyage is sold out.
 func testLateHoldRejectsBooking(t *testing.T) {
 	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
 	voyage := f.createVoyage(siteB, "V", 1)
 	booking, other := f.newBooking("1", withSlots(voyage, 1)), f.newBooking("other", withSlots(voyage, 1))
-	hold := f.expectStatus(freight.StatusHeld)(f.clients[1].Hold(f.ctx, booking))
-	f.expectStatus(freight.StatusAborted)(f.client.AbortHold(f.ctx, hold.HoldID))
+	newAttempt := func(unknownCount uint32) freight.HoldAttempt {
+		return freight.HoldAttempt{RunID: "0123456789abcdef", UnknownCount: unknownCount}
+	}
+	sendLateCopies := func() {
+		for unknownCount := range uint32(2) {
+			if result, err := f.client.HoldInOrder(f.ctx, booking, newAttempt(unknownCount)); !errors.Is(err, freight.ErrInvalidField) {
+				t.Fatalf("the late copy %d has status %s and error %v, expected an invalid field", unknownCount, result.Status, err)
+			}
+		}
+	}
+	for _, unknownCount := range []uint32{0, 2, 2} {
+		hold := f.expectStatus(freight.StatusHeld)(f.clients[1].HoldInOrder(f.ctx, booking, newAttempt(unknownCount)))
+		f.expectStatus(freight.StatusAborted)(f.client.AbortHold(f.ctx, hold.HoldID))
+	}
+	sendLateCopies()
 	f.commitBooking(other)
-	_, _ = f.client.Hold(f.ctx, booking) // No client waits for the answer to the late copy.
-	if _, err := f.client.Cancel(f.ctx, other.ID); err != nil {
-		t.Fatal(err)
+	sendLateCopies()
+	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, other.ID))
+	f.commitBooking(booking)
+}
+
+func TestOrderedHoldIsFinal(t *testing.T) { virtualtest.Run(t, testOrderedHoldIsFinal) }
+
+func testOrderedHoldIsFinal(t *testing.T) {
+	f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
+	voyage := f.createVoyage(siteB, "V", 1)
+	first, second := f.newBooking("1", withSlots(voyage, 1)), f.newBooking("2", withSlots(voyage, 1))
+	attempt := freight.HoldAttempt{RunID: "0123456789abcdef"}
+	hold := f.expectStatus(freight.StatusHeld)(f.client.HoldInOrder(f.ctx, first, attempt))
+	f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, hold.HoldID))
+	f.expectStatus(freight.StatusCommitted)(f.client.HoldInOrder(f.ctx, first, attempt))
+	f.expectStatus(freight.StatusRejected)(f.client.HoldInOrder(f.ctx, second, freight.HoldAttempt{RunID: "fedcba9876543210"}))
+	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, first.ID))
+	f.expectStatus(freight.StatusRejected)(f.client.Book(f.ctx, second))
+	for _, invalid := range []freight.HoldAttempt{{RunID: "short"}, {UnknownCount: 1}} {
+		if _, err := f.client.HoldInOrder(f.ctx, first, invalid); !errors.Is(err, freight.ErrInvalidField) {
+			t.Errorf("the attempt %+v has error %v, expected an invalid field", invalid, err)
+		}
 	}
-	result, err := f.client.Book(f.ctx, booking)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var violation error
-	if result.Status != freight.StatusCommitted {
-		violation = fmt.Errorf("the booking of a free slot has status %s, expected %s", result.Status, freight.StatusCommitted)
-	}
-	knownbug.ExpectFailure(t, "late-hold-rejects-booking", violation)
 }

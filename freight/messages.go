@@ -53,12 +53,18 @@ type bookRequest struct {
 	rejection string
 	// timeout is 0 unless the request is a reservation.
 	timeout time.Duration
+	// attempt is zero, and not encoded, unless the request is an ordered hold or its rejection.
+	attempt HoldAttempt
 }
 
 func (r bookRequest) AppendBinary(data []byte) ([]byte, error) {
 	data = appendOptions(data, &r.booking)
 	data = binary.AppendVarint(data, int64(r.timeout))
-	return appendString(appendContent(appendString(data, r.booking.ID), &r.booking), r.rejection), nil
+	data = appendString(appendContent(appendString(data, r.booking.ID), &r.booking), r.rejection)
+	if r.attempt.RunID == "" {
+		return data, nil
+	}
+	return holdAttemptRequest(r.attempt).AppendBinary(data)
 }
 
 func (r *bookRequest) UnmarshalBinary(data []byte) error {
@@ -66,7 +72,9 @@ func (r *bookRequest) UnmarshalBinary(data []byte) error {
 	d.readOptions(&r.booking)
 	r.timeout, r.booking.ID = time.Duration(d.readInt()), d.readString()
 	d.readContent(&r.booking)
-	r.rejection = d.readString()
+	if r.rejection = d.readString(); d.data != "" {
+		r.attempt = d.readHoldAttempt()
+	}
 	return d.finishDecoding("booking")
 }
 

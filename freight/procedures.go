@@ -20,6 +20,8 @@ var (
 	adjustProcedure        = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.adjust")
 	loadProcedure          = fencetx.NewProcedure[inventoryRequest, recordCount]("freight.load")
 	findSpellingsProcedure = fencetx.NewProcedure[stringList, stringList]("freight.find_spellings")
+
+	recordHoldAttemptProcedure = fencetx.NewProcedure[holdAttemptRequest, rawString]("freight.record_hold_attempt")
 )
 
 // The procedures that only other procedures call.
@@ -47,7 +49,7 @@ func Register(registry *fencetx.Registry, optional ...Options) {
 	}
 	hook := changeHook{procedure: options.OnChange, expiryFailures: &expiryFailures{}}
 	registry.ReserveRecords(voyagePrefix, accountPrefix, berthPrefix, windowPrefix, fallbackPrefix, bookingPrefix,
-		adjustmentPrefix, amendmentPrefix)
+		adjustmentPrefix, amendmentPrefix, holdAttemptPrefix)
 	registry.ReplicateCounters(voyagePrefix)
 	changeTopic.Register(registry, fencetx.TopicAccess{CanRead: true})
 	changeTopic.RegisterFilter(registry, newChangeFilter)
@@ -55,7 +57,7 @@ func Register(registry *fencetx.Registry, optional ...Options) {
 	voyageIndex.Register(registry, bookingPrefix, extractVoyages)
 	accountIndex.Register(registry, bookingPrefix, extractAccount)
 	registerEntry(registry, options, bookProcedure, func(ctx context.Context, tx *fencetx.Tx, request bookRequest) (bookingState, error) {
-		return hook.runBooking(ctx, tx, &request)
+		return hook.runOrderedBooking(ctx, tx, &request)
 	})
 	registerEntry(registry, options, inspectProcedure, inspectBooking)
 	registerEntry(registry, options, readProcedure, readBookings)
@@ -68,6 +70,7 @@ func Register(registry *fencetx.Registry, optional ...Options) {
 	registerEntry(registry, options, adjustProcedure, adjustInventory)
 	registerEntry(registry, options, loadProcedure, loadInventory)
 	registerEntry(registry, options, findSpellingsProcedure, findSpellings)
+	registerEntry(registry, options, recordHoldAttemptProcedure, recordHoldAttempt)
 	executeProcedure.Register(registry, executeAtShard)
 	claimProcedure.Register(registry, claimWindow)
 	cancelAtShardProcedure.Register(registry, hook.wrapTransition(cancelAtShard))

@@ -471,6 +471,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A repeated restore omitted the records of a shard that had split](bug-split-of-a-reopened-shard.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
+- [A timeout hid a required operation of a call](bug-timeout-hides-required-operation.md)
 - [Two dead machines disconnected two sites](bug-two-dead-machines-disconnect-sites.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)
 - [A failed required Add contradicted the rest of its view](suspicion-02-required-failure-without-lock.md)

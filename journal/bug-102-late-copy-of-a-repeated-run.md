@@ -36,15 +36,20 @@ Until an attempt has had an unknown outcome, each one draws a new ID, so an unav
 Freight does not pay: its request IDs make a late copy harmless, and `GetBooking` now repeats by freight's own loop.
 
 **What remains.** A restore's requests have no counter, because its shards accept no other write. An application's own service with the TypeScript policy `idempotent`, and `WithCallerRepeat`, need a request ID; their comments say so.
-A TypeScript `hold` that is repeated after `failureTimeoutMs` can leave a late copy, which takes locks for one deadline, or rejects the booking ID if the hold has been aborted and the stock has gone meanwhile.
-A model-labelled tester reproduced that rejection in 3 of 3 runs with a delay of 3.5 s. It is the known issue `late-hold-rejects-booking` (`TestLateHoldRejectsBooking`). An aborted hold leaves no record, so nothing orders the copies. No option was built:
+
+**Holds, fixed later.** A TypeScript `hold` that was repeated after `failureTimeoutMs` could leave a late copy, which took locks for one deadline, or rejected the booking ID if the hold had been aborted and the stock had gone meanwhile.
+A model-labelled tester reproduced that rejection in 3 of 3 runs with a delay of 3.5 s. An aborted hold leaves no record, so nothing ordered the copies. Only the last option was built:
 
 | Option | Its cost |
 | --- | --- |
 | The client never repeats `hold` after an unknown outcome | Each lost node becomes the caller's `outcome_unknown`, and the caller's own repeat has the same late copy. |
 | `Hold` does not record its rejection | A rejected hold is no longer final, which callers rely on. |
 | `AbortHold` records the ID | A commit for each abort, none for an expired hold, and the record must still let the ID be booked. |
-| `Hold` carries the attempt of rule N17 | The likely fix. It needs a field in the request, a repeat that commits the counter before it holds, and a check of it in the rejection's transaction. |
+| The claim that a `Run` behind a proxy has | A round trip before each hold, and a copy that has used its claim can still pause and reject later. |
+| **`Hold` carries the attempt of rule N17** | Chosen. A repeat commits the counter before it holds. A hold with an attempt reads it in parallel, at one more shard, and a rejection reads it first, in one more round trip. |
 
-**Tests.** `TestLateCopyOfRun`, with the mutant `late-copy-ignores-repeat`, and `TestLateCopyOfRepeat` in `test/library/session`; `TestRepeatOfTransactionWaitsForDecision`;
+A booking, and a hold without an attempt, pay one comparison. The Go client needs no attempt, because a late copy of its `Begin` opens only an empty transaction.
+A late `Cancel` or `Confirm` was checked by reading: a repeat that finds no booking leaves the outcome unknown in both clients, so the call has not returned an answer.
+
+**Tests.** `TestLateHoldRejectsBooking`, with two mutants, and `latehold.test.ts` for holds. `TestLateCopyOfRun`, with the mutant `late-copy-ignores-repeat`, and `TestLateCopyOfRepeat` in `test/library/session`; `TestRepeatOfTransactionWaitsForDecision`;
 and "a late copy of an idempotent run does not follow its repeat" in the TypeScript client.

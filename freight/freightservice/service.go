@@ -167,7 +167,8 @@ func (s service) Quote(ctx context.Context, request *connect.Request[freightv1.Q
 }
 
 func (s service) Hold(ctx context.Context, request *connect.Request[freightv1.HoldRequest]) (*connect.Response[freightv1.HoldResponse], error) {
-	result, err := s.client.Hold(ctx, DecodeBooking(request.Msg.Booking))
+	attempt := freight.HoldAttempt{RunID: string(request.Msg.Attempt.GetRunId()), UnknownCount: request.Msg.Attempt.GetUnknownCount()}
+	result, err := s.client.HoldInOrder(ctx, DecodeBooking(request.Msg.Booking), attempt)
 	return connect.NewResponse(&freightv1.HoldResponse{Status: statuses[result.Status], HoldId: result.HoldID,
 		Berths: encodeWindows(result.Berths), Reason: result.Reason,
 		Rejection: encodeRejection(result.Rejection), IsRepeat: result.IsRepeat}), err

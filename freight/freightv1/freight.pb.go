@@ -1725,8 +1725,10 @@ func (x *QuoteResponse) GetTimestamp() int64 {
 }
 
 type HoldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Booking       *Booking               `protobuf:"bytes,1,opt,name=booking,proto3" json:"booking,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Booking *Booking               `protobuf:"bytes,1,opt,name=booking,proto3" json:"booking,omitempty"`
+	// Set it if you repeat the request after an unknown outcome.
+	Attempt       *HoldAttempt `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,6 +1770,68 @@ func (x *HoldRequest) GetBooking() *Booking {
 	return nil
 }
 
+func (x *HoldRequest) GetAttempt() *HoldAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// HoldAttempt orders the copies of one Hold: once a copy has been answered, no earlier one can hold or reject the booking.
+type HoldAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes, the same in each copy.
+	RunId []byte `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The number of earlier copies with an unknown outcome.
+	UnknownCount  uint32 `protobuf:"varint,2,opt,name=unknown_count,json=unknownCount,proto3" json:"unknown_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldAttempt) Reset() {
+	*x = HoldAttempt{}
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldAttempt) ProtoMessage() {}
+
+func (x *HoldAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldAttempt.ProtoReflect.Descriptor instead.
+func (*HoldAttempt) Descriptor() ([]byte, []int) {
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HoldAttempt) GetRunId() []byte {
+	if x != nil {
+		return x.RunId
+	}
+	return nil
+}
+
+func (x *HoldAttempt) GetUnknownCount() uint32 {
+	if x != nil {
+		return x.UnknownCount
+	}
+	return 0
+}
+
 type HoldResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// HELD, REJECTED or, if the booking ID has committed, its current status.
@@ -1784,7 +1848,7 @@ type HoldResponse struct {
 
 func (x *HoldResponse) Reset() {
 	*x = HoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1860,7 @@ func (x *HoldResponse) String() string {
 func (*HoldResponse) ProtoMessage() {}
 
 func (x *HoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[24]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1873,7 @@ func (x *HoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
 func (*HoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{24}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HoldResponse) GetStatus() BookingStatus {
@@ -1863,7 +1927,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1939,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[25]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1952,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{25}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeepAliveRequest) GetHoldIds() []string {
@@ -1913,7 +1977,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1989,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[26]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2002,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{26}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeepAliveResponse) GetEnded() []*HoldState {
@@ -1975,7 +2039,7 @@ type HoldState struct {
 
 func (x *HoldState) Reset() {
 	*x = HoldState{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2051,7 @@ func (x *HoldState) String() string {
 func (*HoldState) ProtoMessage() {}
 
 func (x *HoldState) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[27]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2064,7 @@ func (x *HoldState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldState.ProtoReflect.Descriptor instead.
 func (*HoldState) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{27}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HoldState) GetHoldId() string {
@@ -2033,7 +2097,7 @@ type CommitHoldRequest struct {
 
 func (x *CommitHoldRequest) Reset() {
 	*x = CommitHoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2109,7 @@ func (x *CommitHoldRequest) String() string {
 func (*CommitHoldRequest) ProtoMessage() {}
 
 func (x *CommitHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[28]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2122,7 @@ func (x *CommitHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHoldRequest.ProtoReflect.Descriptor instead.
 func (*CommitHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{28}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitHoldRequest) GetHoldId() string {
@@ -2079,7 +2143,7 @@ type CommitHoldResponse struct {
 
 func (x *CommitHoldResponse) Reset() {
 	*x = CommitHoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2155,7 @@ func (x *CommitHoldResponse) String() string {
 func (*CommitHoldResponse) ProtoMessage() {}
 
 func (x *CommitHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[29]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2168,7 @@ func (x *CommitHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHoldResponse.ProtoReflect.Descriptor instead.
 func (*CommitHoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{29}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommitHoldResponse) GetStatus() BookingStatus {
@@ -2130,7 +2194,7 @@ type AbortHoldRequest struct {
 
 func (x *AbortHoldRequest) Reset() {
 	*x = AbortHoldRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2206,7 @@ func (x *AbortHoldRequest) String() string {
 func (*AbortHoldRequest) ProtoMessage() {}
 
 func (x *AbortHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[30]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2219,7 @@ func (x *AbortHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortHoldRequest.ProtoReflect.Descriptor instead.
 func (*AbortHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{30}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AbortHoldRequest) GetHoldId() string {
@@ -2175,7 +2239,7 @@ type AbortHoldResponse struct {
 
 func (x *AbortHoldResponse) Reset() {
 	*x = AbortHoldResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[31]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2251,7 @@ func (x *AbortHoldResponse) String() string {
 func (*AbortHoldResponse) ProtoMessage() {}
 
 func (x *AbortHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[31]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2264,7 @@ func (x *AbortHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortHoldResponse.ProtoReflect.Descriptor instead.
 func (*AbortHoldResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{31}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AbortHoldResponse) GetStatus() BookingStatus {
@@ -2225,7 +2289,7 @@ type InventoryChange struct {
 
 func (x *InventoryChange) Reset() {
 	*x = InventoryChange{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[32]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2301,7 @@ func (x *InventoryChange) String() string {
 func (*InventoryChange) ProtoMessage() {}
 
 func (x *InventoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[32]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2314,7 @@ func (x *InventoryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryChange.ProtoReflect.Descriptor instead.
 func (*InventoryChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{32}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InventoryChange) GetKind() string {
@@ -2292,7 +2356,7 @@ type AdjustInventoryRequest struct {
 
 func (x *AdjustInventoryRequest) Reset() {
 	*x = AdjustInventoryRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[33]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2368,7 @@ func (x *AdjustInventoryRequest) String() string {
 func (*AdjustInventoryRequest) ProtoMessage() {}
 
 func (x *AdjustInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[33]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2381,7 @@ func (x *AdjustInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustInventoryRequest.ProtoReflect.Descriptor instead.
 func (*AdjustInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{33}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdjustInventoryRequest) GetId() string {
@@ -2348,7 +2412,7 @@ type AdjustInventoryResponse struct {
 
 func (x *AdjustInventoryResponse) Reset() {
 	*x = AdjustInventoryResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[34]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2424,7 @@ func (x *AdjustInventoryResponse) String() string {
 func (*AdjustInventoryResponse) ProtoMessage() {}
 
 func (x *AdjustInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[34]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2437,7 @@ func (x *AdjustInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustInventoryResponse.ProtoReflect.Descriptor instead.
 func (*AdjustInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{34}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdjustInventoryResponse) GetStatus() BookingStatus {
@@ -2430,7 +2494,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[35]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2506,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[35]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2519,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{35}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -2513,7 +2577,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[36]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2589,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[36]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2602,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{36}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*BookingChange {
@@ -2587,7 +2651,7 @@ type BookingChange struct {
 
 func (x *BookingChange) Reset() {
 	*x = BookingChange{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[37]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2663,7 @@ func (x *BookingChange) String() string {
 func (*BookingChange) ProtoMessage() {}
 
 func (x *BookingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[37]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2676,7 @@ func (x *BookingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookingChange.ProtoReflect.Descriptor instead.
 func (*BookingChange) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{37}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BookingChange) GetBookingId() string {
@@ -2704,7 +2768,7 @@ type ListBookingsRequest struct {
 
 func (x *ListBookingsRequest) Reset() {
 	*x = ListBookingsRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[38]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2780,7 @@ func (x *ListBookingsRequest) String() string {
 func (*ListBookingsRequest) ProtoMessage() {}
 
 func (x *ListBookingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[38]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2793,7 @@ func (x *ListBookingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBookingsRequest.ProtoReflect.Descriptor instead.
 func (*ListBookingsRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{38}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListBookingsRequest) GetSite() string {
@@ -2796,7 +2860,7 @@ type ListVoyagesRequest struct {
 
 func (x *ListVoyagesRequest) Reset() {
 	*x = ListVoyagesRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2872,7 @@ func (x *ListVoyagesRequest) String() string {
 func (*ListVoyagesRequest) ProtoMessage() {}
 
 func (x *ListVoyagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[39]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2885,7 @@ func (x *ListVoyagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVoyagesRequest.ProtoReflect.Descriptor instead.
 func (*ListVoyagesRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{39}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListVoyagesRequest) GetSite() string {
@@ -2866,7 +2930,7 @@ type ListVoyagesResponse struct {
 
 func (x *ListVoyagesResponse) Reset() {
 	*x = ListVoyagesResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2942,7 @@ func (x *ListVoyagesResponse) String() string {
 func (*ListVoyagesResponse) ProtoMessage() {}
 
 func (x *ListVoyagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[40]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2955,7 @@ func (x *ListVoyagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVoyagesResponse.ProtoReflect.Descriptor instead.
 func (*ListVoyagesResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{40}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListVoyagesResponse) GetVoyages() []*VoyageQuote {
@@ -2929,7 +2993,7 @@ type ListBookingsResponse struct {
 
 func (x *ListBookingsResponse) Reset() {
 	*x = ListBookingsResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3005,7 @@ func (x *ListBookingsResponse) String() string {
 func (*ListBookingsResponse) ProtoMessage() {}
 
 func (x *ListBookingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[41]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3018,7 @@ func (x *ListBookingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBookingsResponse.ProtoReflect.Descriptor instead.
 func (*ListBookingsResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{41}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListBookingsResponse) GetBookings() []*ListedBooking {
@@ -2992,7 +3056,7 @@ type ListedBooking struct {
 
 func (x *ListedBooking) Reset() {
 	*x = ListedBooking{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3068,7 @@ func (x *ListedBooking) String() string {
 func (*ListedBooking) ProtoMessage() {}
 
 func (x *ListedBooking) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[42]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3081,7 @@ func (x *ListedBooking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedBooking.ProtoReflect.Descriptor instead.
 func (*ListedBooking) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{42}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListedBooking) GetBooking() *Booking {
@@ -3070,7 +3134,7 @@ type FindFreeWindowsRequest struct {
 
 func (x *FindFreeWindowsRequest) Reset() {
 	*x = FindFreeWindowsRequest{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[43]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3146,7 @@ func (x *FindFreeWindowsRequest) String() string {
 func (*FindFreeWindowsRequest) ProtoMessage() {}
 
 func (x *FindFreeWindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[43]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3159,7 @@ func (x *FindFreeWindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindFreeWindowsRequest.ProtoReflect.Descriptor instead.
 func (*FindFreeWindowsRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{43}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindFreeWindowsRequest) GetSite() string {
@@ -3147,7 +3211,7 @@ type FindFreeWindowsResponse struct {
 
 func (x *FindFreeWindowsResponse) Reset() {
 	*x = FindFreeWindowsResponse{}
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[44]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3223,7 @@ func (x *FindFreeWindowsResponse) String() string {
 func (*FindFreeWindowsResponse) ProtoMessage() {}
 
 func (x *FindFreeWindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[44]
+	mi := &file_fencetx_freight_v1_freight_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3236,7 @@ func (x *FindFreeWindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindFreeWindowsResponse.ProtoReflect.Descriptor instead.
 func (*FindFreeWindowsResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{44}
+	return file_fencetx_freight_v1_freight_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindFreeWindowsResponse) GetWindows() []int64 {
@@ -3320,9 +3384,13 @@ const file_fencetx_freight_v1_freight_proto_rawDesc = "" +
 	"\avoyages\x18\x01 \x03(\v2\x1f.fencetx.freight.v1.VoyageQuoteR\avoyages\x126\n" +
 	"\x06berths\x18\x02 \x03(\v2\x1e.fencetx.freight.v1.BerthQuoteR\x06berths\x12<\n" +
 	"\baccounts\x18\x03 \x03(\v2 .fencetx.freight.v1.AccountQuoteR\baccounts\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"D\n" +
+	"\ttimestamp\x18\x04 \x01(\x03R\ttimestamp\"\x7f\n" +
 	"\vHoldRequest\x125\n" +
-	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\"\x8d\x02\n" +
+	"\abooking\x18\x01 \x01(\v2\x1b.fencetx.freight.v1.BookingR\abooking\x129\n" +
+	"\aattempt\x18\x02 \x01(\v2\x1f.fencetx.freight.v1.HoldAttemptR\aattempt\"I\n" +
+	"\vHoldAttempt\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12#\n" +
+	"\runknown_count\x18\x02 \x01(\rR\funknownCount\"\x8d\x02\n" +
 	"\fHoldResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.fencetx.freight.v1.BookingStatusR\x06status\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\tR\x06holdId\x127\n" +
@@ -3481,7 +3549,7 @@ func file_fencetx_freight_v1_freight_proto_rawDescGZIP() []byte {
 }
 
 var file_fencetx_freight_v1_freight_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_fencetx_freight_v1_freight_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(BookingStatus)(0),              // 0: fencetx.freight.v1.BookingStatus
 	(RejectionCause)(0),             // 1: fencetx.freight.v1.RejectionCause
@@ -3510,36 +3578,37 @@ var file_fencetx_freight_v1_freight_proto_goTypes = []any{
 	(*QuoteRequest)(nil),            // 24: fencetx.freight.v1.QuoteRequest
 	(*QuoteResponse)(nil),           // 25: fencetx.freight.v1.QuoteResponse
 	(*HoldRequest)(nil),             // 26: fencetx.freight.v1.HoldRequest
-	(*HoldResponse)(nil),            // 27: fencetx.freight.v1.HoldResponse
-	(*KeepAliveRequest)(nil),        // 28: fencetx.freight.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),       // 29: fencetx.freight.v1.KeepAliveResponse
-	(*HoldState)(nil),               // 30: fencetx.freight.v1.HoldState
-	(*CommitHoldRequest)(nil),       // 31: fencetx.freight.v1.CommitHoldRequest
-	(*CommitHoldResponse)(nil),      // 32: fencetx.freight.v1.CommitHoldResponse
-	(*AbortHoldRequest)(nil),        // 33: fencetx.freight.v1.AbortHoldRequest
-	(*AbortHoldResponse)(nil),       // 34: fencetx.freight.v1.AbortHoldResponse
-	(*InventoryChange)(nil),         // 35: fencetx.freight.v1.InventoryChange
-	(*AdjustInventoryRequest)(nil),  // 36: fencetx.freight.v1.AdjustInventoryRequest
-	(*AdjustInventoryResponse)(nil), // 37: fencetx.freight.v1.AdjustInventoryResponse
-	(*ReadChangesRequest)(nil),      // 38: fencetx.freight.v1.ReadChangesRequest
-	(*ReadChangesResponse)(nil),     // 39: fencetx.freight.v1.ReadChangesResponse
-	(*BookingChange)(nil),           // 40: fencetx.freight.v1.BookingChange
-	(*ListBookingsRequest)(nil),     // 41: fencetx.freight.v1.ListBookingsRequest
-	(*ListVoyagesRequest)(nil),      // 42: fencetx.freight.v1.ListVoyagesRequest
-	(*ListVoyagesResponse)(nil),     // 43: fencetx.freight.v1.ListVoyagesResponse
-	(*ListBookingsResponse)(nil),    // 44: fencetx.freight.v1.ListBookingsResponse
-	(*ListedBooking)(nil),           // 45: fencetx.freight.v1.ListedBooking
-	(*FindFreeWindowsRequest)(nil),  // 46: fencetx.freight.v1.FindFreeWindowsRequest
-	(*FindFreeWindowsResponse)(nil), // 47: fencetx.freight.v1.FindFreeWindowsResponse
-	nil,                             // 48: fencetx.freight.v1.Booking.MetadataEntry
-	(*timestamppb.Timestamp)(nil),   // 49: google.protobuf.Timestamp
+	(*HoldAttempt)(nil),             // 27: fencetx.freight.v1.HoldAttempt
+	(*HoldResponse)(nil),            // 28: fencetx.freight.v1.HoldResponse
+	(*KeepAliveRequest)(nil),        // 29: fencetx.freight.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),       // 30: fencetx.freight.v1.KeepAliveResponse
+	(*HoldState)(nil),               // 31: fencetx.freight.v1.HoldState
+	(*CommitHoldRequest)(nil),       // 32: fencetx.freight.v1.CommitHoldRequest
+	(*CommitHoldResponse)(nil),      // 33: fencetx.freight.v1.CommitHoldResponse
+	(*AbortHoldRequest)(nil),        // 34: fencetx.freight.v1.AbortHoldRequest
+	(*AbortHoldResponse)(nil),       // 35: fencetx.freight.v1.AbortHoldResponse
+	(*InventoryChange)(nil),         // 36: fencetx.freight.v1.InventoryChange
+	(*AdjustInventoryRequest)(nil),  // 37: fencetx.freight.v1.AdjustInventoryRequest
+	(*AdjustInventoryResponse)(nil), // 38: fencetx.freight.v1.AdjustInventoryResponse
+	(*ReadChangesRequest)(nil),      // 39: fencetx.freight.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil),     // 40: fencetx.freight.v1.ReadChangesResponse
+	(*BookingChange)(nil),           // 41: fencetx.freight.v1.BookingChange
+	(*ListBookingsRequest)(nil),     // 42: fencetx.freight.v1.ListBookingsRequest
+	(*ListVoyagesRequest)(nil),      // 43: fencetx.freight.v1.ListVoyagesRequest
+	(*ListVoyagesResponse)(nil),     // 44: fencetx.freight.v1.ListVoyagesResponse
+	(*ListBookingsResponse)(nil),    // 45: fencetx.freight.v1.ListBookingsResponse
+	(*ListedBooking)(nil),           // 46: fencetx.freight.v1.ListedBooking
+	(*FindFreeWindowsRequest)(nil),  // 47: fencetx.freight.v1.FindFreeWindowsRequest
+	(*FindFreeWindowsResponse)(nil), // 48: fencetx.freight.v1.FindFreeWindowsResponse
+	nil,                             // 49: fencetx.freight.v1.Booking.MetadataEntry
+	(*timestamppb.Timestamp)(nil),   // 50: google.protobuf.Timestamp
 }
 var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	1,  // 0: fencetx.freight.v1.Rejection.cause:type_name -> fencetx.freight.v1.RejectionCause
 	5,  // 1: fencetx.freight.v1.Booking.slots:type_name -> fencetx.freight.v1.SlotRequest
 	6,  // 2: fencetx.freight.v1.Booking.berths:type_name -> fencetx.freight.v1.BerthRequest
 	8,  // 3: fencetx.freight.v1.Booking.payment:type_name -> fencetx.freight.v1.Payment
-	48, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
+	49, // 4: fencetx.freight.v1.Booking.metadata:type_name -> fencetx.freight.v1.Booking.MetadataEntry
 	7,  // 5: fencetx.freight.v1.BerthRequest.choices:type_name -> fencetx.freight.v1.BerthWindow
 	4,  // 6: fencetx.freight.v1.BookRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 7: fencetx.freight.v1.BookResponse.status:type_name -> fencetx.freight.v1.BookingStatus
@@ -3548,7 +3617,7 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 10: fencetx.freight.v1.GetBookingResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	7,  // 11: fencetx.freight.v1.GetBookingResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	4,  // 12: fencetx.freight.v1.GetBookingResponse.booking:type_name -> fencetx.freight.v1.Booking
-	49, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
+	50, // 13: fencetx.freight.v1.GetBookingResponse.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 14: fencetx.freight.v1.AmendRequest.booking:type_name -> fencetx.freight.v1.Booking
 	0,  // 15: fencetx.freight.v1.AmendResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	7,  // 16: fencetx.freight.v1.AmendResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
@@ -3557,7 +3626,7 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	0,  // 19: fencetx.freight.v1.ReserveResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	7,  // 20: fencetx.freight.v1.ReserveResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
 	3,  // 21: fencetx.freight.v1.ReserveResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	49, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
+	50, // 22: fencetx.freight.v1.ReserveResponse.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 23: fencetx.freight.v1.ConfirmResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	0,  // 24: fencetx.freight.v1.CancelResponse.status:type_name -> fencetx.freight.v1.BookingStatus
 	21, // 25: fencetx.freight.v1.QuoteRequest.voyages:type_name -> fencetx.freight.v1.VoyageQuote
@@ -3567,68 +3636,69 @@ var file_fencetx_freight_v1_freight_proto_depIdxs = []int32{
 	22, // 29: fencetx.freight.v1.QuoteResponse.berths:type_name -> fencetx.freight.v1.BerthQuote
 	23, // 30: fencetx.freight.v1.QuoteResponse.accounts:type_name -> fencetx.freight.v1.AccountQuote
 	4,  // 31: fencetx.freight.v1.HoldRequest.booking:type_name -> fencetx.freight.v1.Booking
-	0,  // 32: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	7,  // 33: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
-	3,  // 34: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	30, // 35: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
-	30, // 36: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
-	0,  // 37: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
-	0,  // 38: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	0,  // 39: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	35, // 40: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
-	0,  // 41: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
-	3,  // 42: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
-	40, // 43: fencetx.freight.v1.ReadChangesResponse.changes:type_name -> fencetx.freight.v1.BookingChange
-	0,  // 44: fencetx.freight.v1.BookingChange.status:type_name -> fencetx.freight.v1.BookingStatus
-	4,  // 45: fencetx.freight.v1.BookingChange.booking:type_name -> fencetx.freight.v1.Booking
-	7,  // 46: fencetx.freight.v1.BookingChange.berths:type_name -> fencetx.freight.v1.BerthWindow
-	49, // 47: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
-	49, // 48: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 49: fencetx.freight.v1.ListBookingsRequest.order:type_name -> fencetx.freight.v1.BookingOrder
-	0,  // 50: fencetx.freight.v1.ListBookingsRequest.statuses:type_name -> fencetx.freight.v1.BookingStatus
-	21, // 51: fencetx.freight.v1.ListVoyagesResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
-	45, // 52: fencetx.freight.v1.ListBookingsResponse.bookings:type_name -> fencetx.freight.v1.ListedBooking
-	4,  // 53: fencetx.freight.v1.ListedBooking.booking:type_name -> fencetx.freight.v1.Booking
-	0,  // 54: fencetx.freight.v1.ListedBooking.status:type_name -> fencetx.freight.v1.BookingStatus
-	7,  // 55: fencetx.freight.v1.ListedBooking.berths:type_name -> fencetx.freight.v1.BerthWindow
-	49, // 56: fencetx.freight.v1.ListedBooking.expires_at:type_name -> google.protobuf.Timestamp
-	9,  // 57: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
-	11, // 58: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
-	19, // 59: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
-	13, // 60: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
-	15, // 61: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
-	17, // 62: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
-	24, // 63: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
-	26, // 64: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
-	28, // 65: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
-	31, // 66: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
-	33, // 67: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
-	36, // 68: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
-	38, // 69: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
-	41, // 70: fencetx.freight.v1.FreightService.ListBookings:input_type -> fencetx.freight.v1.ListBookingsRequest
-	42, // 71: fencetx.freight.v1.FreightService.ListVoyages:input_type -> fencetx.freight.v1.ListVoyagesRequest
-	46, // 72: fencetx.freight.v1.FreightService.FindFreeWindows:input_type -> fencetx.freight.v1.FindFreeWindowsRequest
-	10, // 73: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
-	12, // 74: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
-	20, // 75: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
-	14, // 76: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
-	16, // 77: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
-	18, // 78: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
-	25, // 79: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
-	27, // 80: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
-	29, // 81: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
-	32, // 82: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
-	34, // 83: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
-	37, // 84: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
-	39, // 85: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
-	44, // 86: fencetx.freight.v1.FreightService.ListBookings:output_type -> fencetx.freight.v1.ListBookingsResponse
-	43, // 87: fencetx.freight.v1.FreightService.ListVoyages:output_type -> fencetx.freight.v1.ListVoyagesResponse
-	47, // 88: fencetx.freight.v1.FreightService.FindFreeWindows:output_type -> fencetx.freight.v1.FindFreeWindowsResponse
-	73, // [73:89] is the sub-list for method output_type
-	57, // [57:73] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	27, // 32: fencetx.freight.v1.HoldRequest.attempt:type_name -> fencetx.freight.v1.HoldAttempt
+	0,  // 33: fencetx.freight.v1.HoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	7,  // 34: fencetx.freight.v1.HoldResponse.berths:type_name -> fencetx.freight.v1.BerthWindow
+	3,  // 35: fencetx.freight.v1.HoldResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	31, // 36: fencetx.freight.v1.KeepAliveResponse.ended:type_name -> fencetx.freight.v1.HoldState
+	31, // 37: fencetx.freight.v1.KeepAliveResponse.unreachable:type_name -> fencetx.freight.v1.HoldState
+	0,  // 38: fencetx.freight.v1.HoldState.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 39: fencetx.freight.v1.CommitHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	0,  // 40: fencetx.freight.v1.AbortHoldResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	36, // 41: fencetx.freight.v1.AdjustInventoryRequest.changes:type_name -> fencetx.freight.v1.InventoryChange
+	0,  // 42: fencetx.freight.v1.AdjustInventoryResponse.status:type_name -> fencetx.freight.v1.BookingStatus
+	3,  // 43: fencetx.freight.v1.AdjustInventoryResponse.rejection:type_name -> fencetx.freight.v1.Rejection
+	41, // 44: fencetx.freight.v1.ReadChangesResponse.changes:type_name -> fencetx.freight.v1.BookingChange
+	0,  // 45: fencetx.freight.v1.BookingChange.status:type_name -> fencetx.freight.v1.BookingStatus
+	4,  // 46: fencetx.freight.v1.BookingChange.booking:type_name -> fencetx.freight.v1.Booking
+	7,  // 47: fencetx.freight.v1.BookingChange.berths:type_name -> fencetx.freight.v1.BerthWindow
+	50, // 48: fencetx.freight.v1.BookingChange.commit_time:type_name -> google.protobuf.Timestamp
+	50, // 49: fencetx.freight.v1.BookingChange.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 50: fencetx.freight.v1.ListBookingsRequest.order:type_name -> fencetx.freight.v1.BookingOrder
+	0,  // 51: fencetx.freight.v1.ListBookingsRequest.statuses:type_name -> fencetx.freight.v1.BookingStatus
+	21, // 52: fencetx.freight.v1.ListVoyagesResponse.voyages:type_name -> fencetx.freight.v1.VoyageQuote
+	46, // 53: fencetx.freight.v1.ListBookingsResponse.bookings:type_name -> fencetx.freight.v1.ListedBooking
+	4,  // 54: fencetx.freight.v1.ListedBooking.booking:type_name -> fencetx.freight.v1.Booking
+	0,  // 55: fencetx.freight.v1.ListedBooking.status:type_name -> fencetx.freight.v1.BookingStatus
+	7,  // 56: fencetx.freight.v1.ListedBooking.berths:type_name -> fencetx.freight.v1.BerthWindow
+	50, // 57: fencetx.freight.v1.ListedBooking.expires_at:type_name -> google.protobuf.Timestamp
+	9,  // 58: fencetx.freight.v1.FreightService.Book:input_type -> fencetx.freight.v1.BookRequest
+	11, // 59: fencetx.freight.v1.FreightService.GetBooking:input_type -> fencetx.freight.v1.GetBookingRequest
+	19, // 60: fencetx.freight.v1.FreightService.Cancel:input_type -> fencetx.freight.v1.CancelRequest
+	13, // 61: fencetx.freight.v1.FreightService.Amend:input_type -> fencetx.freight.v1.AmendRequest
+	15, // 62: fencetx.freight.v1.FreightService.Reserve:input_type -> fencetx.freight.v1.ReserveRequest
+	17, // 63: fencetx.freight.v1.FreightService.Confirm:input_type -> fencetx.freight.v1.ConfirmRequest
+	24, // 64: fencetx.freight.v1.FreightService.Quote:input_type -> fencetx.freight.v1.QuoteRequest
+	26, // 65: fencetx.freight.v1.FreightService.Hold:input_type -> fencetx.freight.v1.HoldRequest
+	29, // 66: fencetx.freight.v1.FreightService.KeepAlive:input_type -> fencetx.freight.v1.KeepAliveRequest
+	32, // 67: fencetx.freight.v1.FreightService.CommitHold:input_type -> fencetx.freight.v1.CommitHoldRequest
+	34, // 68: fencetx.freight.v1.FreightService.AbortHold:input_type -> fencetx.freight.v1.AbortHoldRequest
+	37, // 69: fencetx.freight.v1.FreightService.AdjustInventory:input_type -> fencetx.freight.v1.AdjustInventoryRequest
+	39, // 70: fencetx.freight.v1.FreightService.ReadChanges:input_type -> fencetx.freight.v1.ReadChangesRequest
+	42, // 71: fencetx.freight.v1.FreightService.ListBookings:input_type -> fencetx.freight.v1.ListBookingsRequest
+	43, // 72: fencetx.freight.v1.FreightService.ListVoyages:input_type -> fencetx.freight.v1.ListVoyagesRequest
+	47, // 73: fencetx.freight.v1.FreightService.FindFreeWindows:input_type -> fencetx.freight.v1.FindFreeWindowsRequest
+	10, // 74: fencetx.freight.v1.FreightService.Book:output_type -> fencetx.freight.v1.BookResponse
+	12, // 75: fencetx.freight.v1.FreightService.GetBooking:output_type -> fencetx.freight.v1.GetBookingResponse
+	20, // 76: fencetx.freight.v1.FreightService.Cancel:output_type -> fencetx.freight.v1.CancelResponse
+	14, // 77: fencetx.freight.v1.FreightService.Amend:output_type -> fencetx.freight.v1.AmendResponse
+	16, // 78: fencetx.freight.v1.FreightService.Reserve:output_type -> fencetx.freight.v1.ReserveResponse
+	18, // 79: fencetx.freight.v1.FreightService.Confirm:output_type -> fencetx.freight.v1.ConfirmResponse
+	25, // 80: fencetx.freight.v1.FreightService.Quote:output_type -> fencetx.freight.v1.QuoteResponse
+	28, // 81: fencetx.freight.v1.FreightService.Hold:output_type -> fencetx.freight.v1.HoldResponse
+	30, // 82: fencetx.freight.v1.FreightService.KeepAlive:output_type -> fencetx.freight.v1.KeepAliveResponse
+	33, // 83: fencetx.freight.v1.FreightService.CommitHold:output_type -> fencetx.freight.v1.CommitHoldResponse
+	35, // 84: fencetx.freight.v1.FreightService.AbortHold:output_type -> fencetx.freight.v1.AbortHoldResponse
+	38, // 85: fencetx.freight.v1.FreightService.AdjustInventory:output_type -> fencetx.freight.v1.AdjustInventoryResponse
+	40, // 86: fencetx.freight.v1.FreightService.ReadChanges:output_type -> fencetx.freight.v1.ReadChangesResponse
+	45, // 87: fencetx.freight.v1.FreightService.ListBookings:output_type -> fencetx.freight.v1.ListBookingsResponse
+	44, // 88: fencetx.freight.v1.FreightService.ListVoyages:output_type -> fencetx.freight.v1.ListVoyagesResponse
+	48, // 89: fencetx.freight.v1.FreightService.FindFreeWindows:output_type -> fencetx.freight.v1.FindFreeWindowsResponse
+	74, // [74:90] is the sub-list for method output_type
+	58, // [58:74] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_freight_v1_freight_proto_init() }
@@ -3645,7 +3715,7 @@ func file_fencetx_freight_v1_freight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_freight_v1_freight_proto_rawDesc), len(file_fencetx_freight_v1_freight_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

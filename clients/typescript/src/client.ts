@@ -7,7 +7,7 @@ import { responseGraceMs, type Attempt } from "./endpoint.js";
 import { FencetxError, hasAbortedOutcome, isFencetxError, isTransientRefusal } from "./errors.js";
 import type { FeedOptions } from "./feed.js";
 import type { DescribeClusterResponse, ReadFeedResponse, ReadIndexResponse, ReadRangeResponse, Snapshot } from "./gen/fencetx/v1/transaction_pb.js";
-import { Outcome, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
+import { Outcome, RunAttemptSchema, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { Lifecycle } from "./lifecycle.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { copyLookup, copyRange, type Lookup, type Range } from "./query.js";
@@ -74,7 +74,7 @@ export class Client {
     const request = copyRequest(method.run.input, { procedure: procedure.name, arguments: procedure.input.encodeValue(input), idempotencyKey, snapshot });
     const effect = snapshot ? "none" : idempotent || idempotencyKey ? "idempotent" : "non_idempotent";
     const policy: RetryPolicy = idempotencyKey && !snapshot ? { effect, isUndecided: isTransientRefusal } : { effect };
-    const order = effect === "idempotent" && !idempotencyKey ? new AttemptOrder() : undefined;
+    const order = effect === "idempotent" && !idempotencyKey ? new AttemptOrder(RunAttemptSchema) : undefined;
     const sendRun = (attempt: Attempt, sendProxied?: () => Promise<RunResult>): Promise<RunResult> => {
       const fields = { ...request, timeoutMs: attempt.timeoutMs + responseGraceMs, attempt: order?.createAttempt() };
       return this.#channel.sendRequest(method.run, fields, attempt, sendProxied).catch((error: FencetxError) => {
@@ -189,7 +189,16 @@ export class Client {
       unary: async (serviceMethod, signal, timeoutMs, headerFields, input) => {
         const request = copyRequest(serviceMethod.input, input, checkFields);
         const headers = new Headers(headerFields);
-        return runWithRetries({ runsProcedures: true, ...getPolicy(serviceMethod) }, { signal, timeoutMs }, (attempt) => this.#channel.sendRequest(serviceMethod, request, { ...attempt, headers }));
+        const policy = { runsProcedures: true, ...getPolicy(serviceMethod) };
+        const attemptSchema = policy.ordersAttempts ? serviceMethod.input.field["attempt"]?.message : undefined;
+        const order = attemptSchema && new AttemptOrder(attemptSchema);
+        return runWithRetries(policy, { signal, timeoutMs }, (attempt) => {
+          const fields = order ? { ...request, attempt: order.createAttempt() } : request;
+          return this.#channel.sendRequest(serviceMethod, fields, { ...attempt, headers }).catch((error: FencetxError) => {
+            order?.recordFailure(error);
+            throw error;
+          });
+        });
       },
       stream: ({ name }) => Promise.reject(new FencetxError("invalid_argument", `method ${name} is streaming; expected a unary method`)),
     };

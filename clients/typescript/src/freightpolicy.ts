@@ -16,7 +16,7 @@ export const freightPolicies: Record<MethodName, RetryPolicy> = {
   confirm: writePolicy,
   quote: { effect: "none" },
   // A hold whose response is lost expires, because nobody has its ID. A rejected one commits its booking ID.
-  hold: { ...writePolicy, conflictsWithRepeat: true },
+  hold: { ...writePolicy, conflictsWithRepeat: true, ordersAttempts: true },
   keepAlive: { effect: "none", runsProcedures: false },
   commitHold: { ...writePolicy, runsProcedures: false, isFinal: ({ code }) => code === "aborted" || code === "expired" },
   abortHold: { ...writePolicy, runsProcedures: false },

@@ -62,7 +62,9 @@ func testTimeoutHidesRequiredOperation(t *testing.T) {
 		"at another shard":      {otherKey, addRequired, true},
 		"after the write":       {freeKey, addAndSleep, true},
 		"in a child":            {lockedKey, func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, addRequired) }, true},
-		"in a nested call":      {otherKey, func(ctx context.Context, tx *fencetx.Tx) error { return fixture.CallAt(ctx, tx, lockedKey, addRequired) }, true},
+		"in a nested call": {otherKey, func(ctx context.Context, tx *fencetx.Tx) error {
+			return fixture.CallAt(ctx, tx, lockedKey, addRequired)
+		}, true},
 	}
 	type callFunc = func(ctx context.Context, tx *fencetx.Tx, at fencetx.Key, body fixture.TxFunc)
 	callWithContext := func(ctx context.Context, tx *fencetx.Tx, at fencetx.Key, body fixture.TxFunc) {
