@@ -52,6 +52,7 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 	isLoaded := s.isLoaded(now)
 	limit = s.flushBatches(limit)
 	s.expediteBeforeBulk(now)
+	limit = s.resumeBundleWaiters(now, limit)
 	for l := range s.pending.Iterate() {
 		if !l.isConnected() {
 			if s.helloThrottle.Fire(&l.helloTicker, now, helloInterval) {
@@ -67,6 +68,7 @@ func (s *Set) Flush(limit time.Duration) time.Duration {
 			continue
 		}
 		if delay := s.getBundleDelay(l); delay > 0 {
+			s.addBundleWaiter(l)
 			limit = min(limit, delay)
 			continue
 		}

@@ -66,7 +66,7 @@ type Config struct {
 	IsAtOwnSite func(peer ident.NodeID) bool
 	// GetFrameInterval returns the mean interval between frames to peer under load. It may be nil.
 	GetFrameInterval func(peer ident.NodeID) time.Duration
-	// GetBundleDelay returns the time for which a frame to peer would wait for its bundle. It may be nil.
+	// GetBundleDelay returns the time for which a frame to peer would wait for its bundle. It may be nil, and needs Hops.
 	GetBundleDelay func(peer ident.NodeID) time.Duration
 	// ExpediteFrame makes the next frame for peer pass its relays without waiting for their bundles. It may be nil.
 	ExpediteFrame func(peer ident.NodeID)
@@ -145,6 +145,10 @@ type link struct {
 	pacer            timer.Pacer
 	helloTicker      timer.Ticker
 	pending          container.Link[*link]
+	// isBundleWaiter reports that pending is in the bundleWaiters of a hop, and not in Set.pending.
+	isBundleWaiter bool
+	// bundleWaiters has the links whose first hop is peer.
+	bundleWaiters bundleWaiters
 }
 
 func (l *link) isConnected() bool { return l.incarnation != 0 && !l.isBroken }
@@ -187,6 +191,7 @@ type Set struct {
 	committedAt   time.Duration
 	hasNewCommit  bool
 	helloThrottle timer.Throttle
+	waitingHops   waitingHops
 	sectionWriter wire.Writer
 	sectionReader wire.Reader
 }
@@ -208,7 +213,8 @@ func (s *Set) getLink(peer ident.NodeID) *link {
 }
 
 func (s *Set) scheduleFlush(l *link) {
-	if !l.pending.IsLinked() {
+	if !l.pending.IsLinked() || l.isBundleWaiter {
+		l.isBundleWaiter = false
 		s.pending.PushBack(&l.pending, l)
 	}
 }

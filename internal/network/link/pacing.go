@@ -53,14 +53,6 @@ func (s *Set) getFrameDelay(l *link, now time.Duration) time.Duration {
 	}
 }
 
-// getBundleDelay keeps the messages of a relayed link until its bundle leaves, so that they share one frame.
-func (s *Set) getBundleDelay(l *link) time.Duration {
-	if l.interval != 0 || s.config.GetBundleDelay == nil || l.unsent.hasBacklog() {
-		return 0
-	}
-	return s.config.GetBundleDelay(l.peer)
-}
-
 func (s *Set) recordFrame(l *link, now time.Duration) {
 	l.sentAt, l.hasForwarded = now, false
 	l.pacer.Record(now, l.interval)
