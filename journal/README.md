@@ -223,6 +223,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [A change of the topology aborted relayed calls](bug-130-topology-change-aborts-calls.md)
 - [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)
+- [A late node overloaded its follower, and a catch-up froze its lateness](bug-132-late-node-overloads-follower.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
 - [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
@@ -460,6 +461,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [The fault scenario joins the views of different nodes](bug-new-views-of-another-node.md)
 - [A follower with an empty disk counted as continuous](bug-new-wiped-follower-is-continuous.md)
 - [A withdrawn skip hid a rejection](bug-new-withdrawn-skip.md)
+- [Offloading fed an overload](bug-offloading-feeds-overload.md)
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)

@@ -65,6 +65,8 @@ type Config struct {
 	GetQueuedBytes func(peer ident.NodeID) int
 	// GetBusyTime returns the total duration of the steps of the executor with the given index. It may be nil.
 	GetBusyTime func(index int) time.Duration
+	// GetLoopBusyTime is GetBusyTime for the loop without the steps of executors. It is nil only if GetBusyTime is.
+	GetLoopBusyTime func() time.Duration
 	// ProcessorCount is the number of threads that can run at once, or 0 if it is unknown.
 	ProcessorCount int
 	// ReadMachineLoad is called under the mutex. It may be nil.
@@ -134,6 +136,7 @@ type Engine struct {
 	// rootBusyTime is the last result of measureRootBusyTime.
 	rootBusyTime    time.Duration
 	getBusyTime     func(index int) time.Duration
+	getLoopBusyTime func() time.Duration
 	readMachineLoad func() relay.MachineLoad
 	isSlow          atomic.Bool
 

@@ -56,7 +56,7 @@ func (e *Engine) monitorHealth() {
 			load.ShardBusyTime += e.getBusyTime(p.index)
 		}
 	}
-	load.RootBusyTime = e.measureRootBusyTime()
+	load.RootBusyTime, load.TotalBusyTime = e.measureRootBusyTime(), e.sumBusyTimes()
 	e.health.EndWindow(load)
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
@@ -78,6 +78,17 @@ func (e *Engine) measureRootBusyTime() time.Duration {
 	}
 	e.rootBusyTime += longest
 	return e.rootBusyTime
+}
+
+// sumBusyTimes returns health.Load.TotalBusyTime.
+func (e *Engine) sumBusyTimes() (sum time.Duration) {
+	if e.getBusyTime == nil {
+		return 0
+	}
+	for _, p := range e.ports {
+		sum += e.getBusyTime(p.index)
+	}
+	return sum + e.getLoopBusyTime()
 }
 
 // requestHandovers moves the shards of a slow or late node. Its coordinators stay, and get no new transactions.
@@ -117,8 +128,9 @@ func (e *Engine) initHealth(config *Config) {
 		IsSendingCatchUp:   func() bool { return e.links.IsSendingCatchUp() },
 		IsDirect:           e.router.IsDirect,
 		HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1,
+		ProcessorCount:     config.ProcessorCount,
 	})
 	e.health.SetTopology(config.Topology)
 	e.placement = placement.NewPlanner(config.Self, e.health)
-	e.getBusyTime, e.readMachineLoad = config.GetBusyTime, config.ReadMachineLoad
+	e.getBusyTime, e.getLoopBusyTime, e.readMachineLoad = config.GetBusyTime, config.GetLoopBusyTime, config.ReadMachineLoad
 }

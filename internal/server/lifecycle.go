@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine"
@@ -33,6 +34,7 @@ func (s *Server) startEngine() error {
 	config.Log, config.Store, config.SetAside = s.directory.Log, s.directory.Store, s.directory
 	run.executors, config.Schedulers = newExecutorPool(tuning.ExecutorCount, tuning.ParallelUtilization)
 	config.GetBusyTime = run.executors.getBusyTime
+	config.GetLoopBusyTime = func() time.Duration { return time.Duration(run.executors.loop.busyTime.Load()) }
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.
 	var err error
 	if run.engine, err = engine.New(config); err != nil {

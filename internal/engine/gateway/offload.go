@@ -31,6 +31,16 @@ func (o *offloader) drawPosition(request *protocol.Request) float64 {
 	return float64(cmp.Or(uint64(request.Age), o.requestCount)*goldenRatioFraction>>32) / (1 << 32)
 }
 
+// findTargetIndex maps position, from 0 to 1, to the targets by their weights.
+func (o *offloader) findTargetIndex(position float64) int {
+	for index, target := range o.Targets {
+		if position -= target.Weight; position < 0 {
+			return index
+		}
+	}
+	return 0
+}
+
 // getRatio returns the fraction of the requests of the given kind that should not run at host.
 func (o *offloader) getRatio(kind protocol.RequestKind, host, self ident.NodeID) float64 {
 	switch {
@@ -63,7 +73,7 @@ func (g *Gateway) selectTarget(group ident.GroupID, request *protocol.Request) i
 	if position >= ratio {
 		return 0
 	}
-	first := int(position / ratio * float64(len(o.Targets)))
+	first := o.findTargetIndex(position / ratio)
 	for offset := range o.Targets {
 		target := o.Targets[(first+offset)%len(o.Targets)]
 		if env.Routes.IsAcceptedBy(target.Coordinator, target.Node) {

@@ -45,18 +45,18 @@ func (m *Monitor) computeTypicalLateness() time.Duration {
 	return m.computeTypicalDelay(func(r *Report) time.Duration { return r.Lateness })
 }
 
-// updateLateness omits the windows of a gross fault, which has its own hold time, and those of a catch-up,
-// which ends before a shard could move to the lagging replica.
-func (m *Monitor) updateLateness(delay time.Duration) {
-	report := &m.report
+// updateLateness omits the windows of a gross fault, which has its own hold time. During a catch-up networkDelay counts only up
+// to the neighbours' lateness, because the transfer's queue would move a shard to the replica that has just caught up.
+func (m *Monitor) updateLateness(processorDelay, networkDelay, diskDelay time.Duration) {
+	report, typical := &m.report, m.computeTypicalLateness()
 	if report.SlowCause != CauseNone && m.now-m.detector.lastOutlierAt < slowThreshold {
 		return
 	}
 	if m.config.IsSendingCatchUp != nil && m.config.IsSendingCatchUp() {
-		return
+		networkDelay = min(networkDelay, typical)
 	}
-	report.Lateness = m.lateness.addWindow(delay, m.window.length)
-	typical := m.computeTypicalLateness()
+	// A pause of the loop also lengthens the round trips.
+	report.Lateness = m.lateness.addWindow(max(processorDelay, networkDelay)+diskDelay, m.window.length)
 	isLate := IsMuchLater(report.Lateness, typical) || report.IsLate && IsLater(report.Lateness, typical)
 	// Busy neighbours could not take the node's transactions.
 	areNeighboursBusy := m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[CauseOverload] }) >= busyDelay

@@ -38,6 +38,8 @@ type Config struct {
 	IsDirect func(peer ident.NodeID) bool
 	// HasSpareProcessors reports that roots do not compete with the shards' executor for a processor.
 	HasSpareProcessors bool
+	// ProcessorCount is the number of threads that can run at once, or 0 if it is unknown.
+	ProcessorCount int
 }
 
 // Load has the measurements that Monitor.EndWindow does not make itself.
@@ -48,6 +50,8 @@ type Load struct {
 	ShardCallCount uint64
 	// RootBusyTime is the sum, over all windows, of the busy time of the window's busiest executor with roots.
 	RootBusyTime time.Duration
+	// TotalBusyTime is the total of the loop and all executors.
+	TotalBusyTime time.Duration
 }
 
 // window accumulates the iterations since the last EndWindow.
@@ -78,6 +82,8 @@ type Monitor struct {
 	excessCount int
 	// shardMeter measures the shards' executor, and rootMeter the busiest one with roots.
 	shardMeter, rootMeter utilizationMeter
+	// processorMeter measures the mean of the node's processors.
+	processorMeter utilizationMeter
 	// peers is indexed by node ID, and nil for a node that is no neighbour and has had no link. neighbours has those
 	// with which the node is compared, nearest first.
 	peers      []*peer
@@ -118,6 +124,10 @@ func (m *Monitor) EndWindow(load Load) {
 	m.shardMeter.addWindow(load.ShardBusyTime-m.load.ShardBusyTime, m.window.length)
 	m.rootMeter.addWindow(load.RootBusyTime-m.load.RootBusyTime, m.window.length)
 	report.ShardUtilization = m.shardMeter.smoothed
+	if count := m.config.ProcessorCount; count > 0 {
+		m.processorMeter.addWindow((load.TotalBusyTime-m.load.TotalBusyTime)/time.Duration(count), m.window.length)
+		report.ProcessorUtilization = max(1-float64(count)*(1-m.processorMeter.smoothed), 0)
+	}
 	shardWait := m.attributeWait(&measured, time.Duration(m.window.shardWait/length), &m.shardMeter)
 	// rootWait is the wait for an executor that fewer roots would reduce.
 	rootWait := m.attributeWait(&measured, time.Duration(m.window.coordinatorWait/length), &m.rootMeter)
@@ -141,8 +151,8 @@ func (m *Monitor) EndWindow(load Load) {
 
 	// The queue of a saturated link makes a node neither late nor better than its neighbours.
 	networkDelay = max(networkDelay, min(meanDelay, m.computeTypicalLateness()))
-	// A pause of the loop also lengthens the round trips.
-	m.updateLateness(max(measured[CauseProcessor], networkDelay) + diskDelay)
+	m.updateLateness(measured[CauseProcessor], networkDelay, diskDelay)
+	m.updateShareLimits()
 	m.updateOffloadRatio(measured[CauseProcessor]+rootWait, &typical)
 	m.discountQueueing(&measured)
 	m.updateSlowCause(&measured, &typical)
@@ -165,8 +175,8 @@ func (m *Monitor) IsSlow(node ident.NodeID) bool {
 	return report != nil && report.SlowCause != CauseNone
 }
 
-// IsAvoided reports whether node is slow or late, and should get no new transaction.
+// IsAvoided reports whether node is slow or late, and its neighbours can take its new transactions.
 func (m *Monitor) IsAvoided(node ident.NodeID) bool {
 	report := m.FindReport(node)
-	return report != nil && (report.IsLate || report.SlowCause != CauseNone && report.OffloadRatio >= minAvoidedRatio)
+	return report != nil && (report.IsLate || report.SlowCause != CauseNone) && report.OffloadRatio >= minAvoidedRatio
 }

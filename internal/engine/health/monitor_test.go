@@ -1,19 +1,17 @@
 package health
 
 import (
-	"fmt"
 	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
 
 func TestReportEncoding(t *testing.T) {
 	expected := Report{SlowCause: CauseDisk, Delays: Delays{CauseDisk: 250 * time.Millisecond, CauseOverload: time.Second},
 		StepDelay: 7 * time.Millisecond, Lateness: 2500 * time.Microsecond, IsLate: true,
-		HoldsShard: true, OffloadRatio: 1, ShardUtilization: 0.5, ShardCallRate: 30_000}
+		HoldsShard: true, OffloadRatio: 1, ShardUtilization: 0.5, ShardCallRate: 30_000, ProcessorUtilization: 0.75}
 	var w wire.Writer
 	expected.encodeFields(&w)
 	r := &wire.Reader{Data: w.Data}
@@ -28,12 +26,13 @@ func TestReportEncoding(t *testing.T) {
 	}
 }
 
-// runWindows gives node 1, whose neighbours have the given report, a constant delay for duration.
+// runWindows gives node 1, whose neighbours have the given report, a constant network delay for duration.
 func runWindows(m *Monitor, neighbourReport Report, delay, duration time.Duration) {
 	for range duration / windowLength {
 		m.now, m.window.length = m.now+windowLength, windowLength
 		m.neighbours, m.peers = []neighbour{{id: 2}}, []*peer{2: {report: neighbourReport, hasReport: true, lastReceivedAt: m.now}}
-		m.updateLateness(delay)
+		m.updateLateness(0, delay, 0)
+		m.updateOffloadRatio(0, &Delays{})
 	}
 }
 
@@ -87,9 +86,19 @@ func TestLatenessEndsDuringLongCatchUp(t *testing.T) {
 		t.Fatalf("before the catch-up the report is %+v, expected a late node", m.report)
 	}
 	m.config.IsSendingCatchUp = func() bool { return true }
-	var violation error
 	if runWindows(m, usual, usual.Lateness, 10*time.Minute); m.report.IsLate {
-		violation = fmt.Errorf("the node has the lateness %s after 10 minutes with a delay of %s", m.report.Lateness, usual.Lateness)
+		t.Errorf("the node has the lateness %s after 10 minutes with a delay of %s", m.report.Lateness, usual.Lateness)
 	}
-	knownbug.ExpectFailure(t, "catch-up-freezes-lateness", violation)
+}
+
+func TestPausesMakeNodeLateDuringCatchUp(t *testing.T) {
+	m, usual := newTestMonitor(), Report{Lateness: time.Millisecond}
+	m.config.IsSendingCatchUp = func() bool { return true }
+	runWindows(m, usual, usual.Lateness, time.Minute)
+	for range latenessPeriod / windowLength {
+		m.updateLateness(12*time.Millisecond, 0, 0)
+	}
+	if !m.report.IsLate {
+		t.Errorf("the report is %+v, expected a late node", m.report)
+	}
 }

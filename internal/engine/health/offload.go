@@ -34,6 +34,8 @@ const (
 type Target struct {
 	Node        ident.NodeID
 	Coordinator ident.GroupID
+	// Weight is the target's fraction of the offloaded requests. The weights of an Offload add up to 1.
+	Weight float64
 }
 
 // Offload says where a node starts new transactions. Its slices are immutable.
@@ -90,7 +92,13 @@ func (m *Monitor) isNearAndLessBusy(p *peer) bool {
 
 // isUsefulTarget reports a node at which a request would probably end sooner than here.
 func (m *Monitor) isUsefulTarget(p *peer) bool {
-	return m.report.SlowCause.isFault() || p.report.hasCapacity() && p.report.OffloadRatio < minAvoidedRatio && p.baseRoundTrip < m.peakQueueing
+	return m.report.SlowCause.isFault() || m.hasShorterQueue(p) ||
+		p.report.hasCapacity() && p.report.OffloadRatio < minAvoidedRatio && p.baseRoundTrip < m.peakQueueing
+}
+
+// hasShorterQueue lets the bottleneck of a busy cluster offload although no neighbour is idle.
+func (m *Monitor) hasShorterQueue(p *peer) bool {
+	return busyFactor*p.report.Delays.getQueueing()+p.baseRoundTrip < m.report.Delays.getQueueing() && p.report.StepDelay < m.report.StepDelay
 }
 
 func (r *Report) hasCapacity() bool {
@@ -110,7 +118,7 @@ func (m *Monitor) listTargets(isTarget func(*peer) bool) (targets []Target) {
 func (m *Monitor) PlanOffload() Offload {
 	plan := Offload{Ratio: m.report.OffloadRatio}
 	for index, p := range m.peers {
-		if node := ident.NodeID(index); (p != nil || node == m.config.Self) && m.IsAvoided(node) {
+		if node := ident.NodeID(index); p != nil && node != m.config.Self && m.IsAvoided(node) {
 			plan.SlowNodes = append(plan.SlowNodes, node)
 		}
 	}
@@ -123,6 +131,9 @@ func (m *Monitor) PlanOffload() Offload {
 	}
 	if len(plan.Targets) == 0 {
 		plan.Targets = m.listTargets(m.isFasterNeighbour)
+	}
+	if m.divideRatio(&plan); m.IsAvoided(m.config.Self) {
+		plan.SlowNodes = append(plan.SlowNodes, m.config.Self)
 	}
 	return plan
 }

@@ -31,6 +31,7 @@ type peer struct {
 	// meanRoundTrip is that of the last window with a frame.
 	meanRoundTrip time.Duration
 	baseline
+	shareLimiter
 }
 
 type neighbour struct {

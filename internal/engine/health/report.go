@@ -54,7 +54,12 @@ type Report struct {
 	OffloadRatio float64
 	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardCallRate calls a second.
 	ShardUtilization, ShardCallRate float64
+	// ProcessorUtilization is the busy fraction of the node's last processor, if its work filled the others first.
+	ProcessorUtilization float64
 }
+
+// GetUtilization returns the fraction of time that is not available for further calls to the node's shards.
+func (r *Report) GetUtilization() float64 { return max(r.ShardUtilization, r.ProcessorUtilization) }
 
 // ratioUnits is the encoding of the ratio 1.
 const ratioUnits = 100
@@ -79,6 +84,7 @@ func (r *Report) encodeFields(w *wire.Writer) {
 	w.PutByte(byte(r.OffloadRatio * ratioUnits))
 	w.PutByte(byte(r.ShardUtilization * ratioUnits))
 	w.PutUint32(uint32(r.ShardCallRate))
+	w.PutByte(byte(r.ProcessorUtilization * ratioUnits))
 }
 
 func decodeReport(r *wire.Reader) (report Report) {
@@ -96,5 +102,6 @@ func decodeReport(r *wire.Reader) (report Report) {
 	report.OffloadRatio = float64(r.GetByte()) / ratioUnits
 	report.ShardUtilization = float64(r.GetByte()) / ratioUnits
 	report.ShardCallRate = float64(r.GetUint32())
+	report.ProcessorUtilization = float64(r.GetByte()) / ratioUnits
 	return report
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// maxSpeedRatio bounds how much faster a successor is expected to be. A shard's calls may be costly on any machine.
 	maxSpeedRatio = 2
-	// overloadMoveInterval lets the reports show the effect of one move before the next.
-	overloadMoveInterval = 2 * time.Second
+	// moveInterval lets the reports show the effect of one move before the next.
+	moveInterval = 2 * time.Second
 	// overloadHoldTime is the least time for which that shard stays away. Only its return can show that the overload has ended.
 	overloadHoldTime = 32 * time.Second
 	// backlogTime is how long after a takeover an overload is attributed to the calls that waited for the new leader.
@@ -24,18 +24,18 @@ const (
 // overloadState limits the moves of an overloaded node.
 type overloadState struct {
 	// movedShards has the shards that have moved since the node became slow.
-	movedShards              []ident.GroupID
-	nextMoveAt, backlogUntil time.Duration
+	movedShards  []ident.GroupID
+	backlogUntil time.Duration
 }
 
-// predictUtilization returns the ShardUtilization of target after it has taken one of the shards of source.
+// predictUtilization returns the result of target.GetUtilization after it has taken one of the shards of source.
 func (p *Planner) predictUtilization(source, target *health.Report) float64 {
 	added, share := source.ShardUtilization, 1/float64(p.shardCount)
 	// Most of an idle executor's time is not spent on calls. Other messages, such as queries for a leader, cost much less.
 	if target.ShardCallRate > share*source.ShardCallRate/4 {
 		added = max(target.ShardUtilization*source.ShardCallRate/target.ShardCallRate, added/maxSpeedRatio)
 	}
-	return target.ShardUtilization + share*added
+	return target.GetUtilization() + share*added
 }
 
 // selectByCapacity returns the responsive follower with the lowest result of predictUtilization, or 0. It returns a
@@ -66,11 +66,11 @@ func (p *Planner) selectForOverload(shard *topology.Group, own *health.Report) i
 		return home
 	}
 	successor, utilization := p.selectByCapacity(shard, own)
-	if successor == 0 || utilization > health.MaxShardUtilization || p.now < max(state.nextMoveAt, state.backlogUntil) ||
+	if successor == 0 || utilization > health.MaxShardUtilization || p.now < max(p.nextMoveAt, state.backlogUntil) ||
 		slices.Contains(state.movedShards, shard.ID) {
 		return 0
 	}
-	state.nextMoveAt, state.movedShards = p.now+overloadMoveInterval, append(state.movedShards, shard.ID)
+	p.nextMoveAt, state.movedShards = p.now+moveInterval, append(state.movedShards, shard.ID)
 	p.monitor.ExtendHoldTime(overloadHoldTime)
 	return successor
 }

@@ -49,7 +49,7 @@ func (p *Planner) updateTenure(shard *topology.Group) {
 	t.planCount = p.planCount
 	homeCost, ownCost := p.computeCost(shard, home), p.computeCost(shard, p.self)
 	// A saturated executor delays more than a late machine.
-	isSaturated := p.monitor.FindReport(p.self).ShardUtilization > health.MaxShardUtilization
+	isSaturated := p.monitor.FindReport(p.self).GetUtilization() > health.MaxShardUtilization
 	if ownCost > 0 && health.IsLater(homeCost, ownCost) && !isSaturated {
 		t.heldUntil = max(p.now+minTenure, t.startedAt+t.minLength)
 	}
@@ -104,8 +104,11 @@ func (p *Planner) selectByLateness(shard *topology.Group, own *health.Report) id
 		t.bestAt = p.now
 		return 0
 	}
-	if p.now-t.bestAt < confirmationTime || p.now-t.startedAt < t.minLength {
+	if p.now-t.bestAt < confirmationTime || p.now-t.startedAt < t.minLength || p.now < p.nextMoveAt {
 		return 0
 	}
+	// If the handover fails, the other shards have their turns before its repeat.
+	p.nextMoveAt = p.now + moveInterval
+	t.bestAt = p.nextMoveAt
 	return best
 }

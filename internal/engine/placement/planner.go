@@ -42,6 +42,8 @@ type Planner struct {
 	planCount  uint64
 	shardCount int
 	overload   overloadState
+	// nextMoveAt is the time before which no further shard moves for lateness or for an overload.
+	nextMoveAt time.Duration
 }
 
 // NewPlanner returns the Planner of the node self.

@@ -1,14 +1,12 @@
 package placement
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -144,6 +142,7 @@ func TestUnsuitableFollowerGetsNoShard(t *testing.T) {
 		"unknown lateness": {},
 		"slow":             {Lateness: time.Millisecond, SlowCause: health.CauseDisk},
 		"busy shards":      {Lateness: time.Millisecond, ShardUtilization: 0.75},
+		"busy processors":  {Lateness: time.Millisecond, ProcessorUtilization: 0.75},
 		"busy roots":       {Lateness: time.Millisecond, OffloadRatio: 0.8},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -228,12 +227,10 @@ func TestLateNodeMovesOnlyShardsThatItsFollowerCanServe(t *testing.T) {
 		}
 		moves = s.planners[1].PlanMoves(s.now, s.layout, shards)
 	}
-	var violation error
 	for _, move := range moves {
 		target := &s.reports[move.Successor]
 		if target.ShardUtilization += utilization / shardCount; target.ShardUtilization > maxUtilization {
-			violation = fmt.Errorf("%d moves raise the utilization of node %d to %.2f, above %.2f", len(moves), move.Successor, target.ShardUtilization, maxUtilization)
+			t.Errorf("%d moves raise the utilization of node %d to %.2f, above %.2f", len(moves), move.Successor, target.ShardUtilization, maxUtilization)
 		}
 	}
-	knownbug.ExpectFailure(t, "late-node-overloads-follower", violation)
 }

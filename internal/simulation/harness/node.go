@@ -138,6 +138,7 @@ func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bo
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, ReplicatedPrefixes: c.config.ReplicatedPrefixes,
 		OnCommit: c.config.OnCommit, Logger: n.newLogger(), PrecedesGroup: bootstrapProcess.PrecedesGroup,
 	}
+	config.GetLoopBusyTime = func() time.Duration { return n.loopBusyTime }
 	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
 	config.GetMemoryPressure = c.config.GetMemoryPressure
 	config.Disconnect, config.OnRelayPlan = p.closeConnection, p.recordRelayPlan

@@ -25,6 +25,19 @@ func TestOverloadedRelaysCollapse(t *testing.T) {
 	}
 }
 
+// The load needs 95% of each machine's processor, so the queue of some node is always twice its neighbours'.
+func TestOffloadingCausesNoOverloadNearCapacity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates over ten thousand transactions")
+	}
+	t.Parallel()
+	report := runBenchmark(t, "-sites 6 -cores 1 -call-cost 150us -message-cost 75us -procedure-cost 1875us -kibibyte-cost 125us "+
+		"-records-per-site 1000 -rate 560 -warm-up 6s -duration 6s")
+	if bookings := findBookings(report); bookings.SystemAbortRatio > 0 || bookings.P99 > 600 {
+		t.Errorf("the bookings have %+v, expected no failure and a p99 of at most 600 ms", bookings)
+	}
+}
+
 func TestClosedTimestampsDoNotGrowWithTheShards(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates 60 nodes")

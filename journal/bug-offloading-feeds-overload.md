@@ -1,0 +1,59 @@
+# Offloading fed an overload
+
+## Found
+
+On [forty machines of three cores](release-runs-on-forty-machines.md#machines-of-three-cores), the release committed less than 412e638 and let requests wait until their timeout.
+Model-labelled runs of `loadbench` then lost a quarter of their goodput at a rate that the same cluster carried with `-fixed-placement`.
+
+Unless stated, a run is `loadbench -sites 6 -records-per-site 1000 -call-cost 30us -message-cost 15us -procedure-cost 375us -kibibyte-cost 25us -warm-up 4s -verify=false` with seed 1. The simulator is deterministic.
+
+| flags | 05db98d2: goodput, failed bookings | with `-fixed-placement` |
+| --- | --- | --- |
+| `-cores 1 -rate 3100 -duration 16s` | 2,231, 28% | 3,019, 0 |
+| `-sites 8 -cores 2 -rate 6500 -duration 12s`, one machine at 60% of its speed | 4,651, 28% | 5,889, 6% |
+| `-sites 8 -cores 2 -rate 6000 -duration 12s -uneven-machines 1` | 3,929, 35% | 5,086, 13% |
+| `-sites 20 -cores 1 -rate 5500 -duration 10s -uneven-machines 0.5` | 4,731, 13% | 5,318, 1% |
+
+## Cause
+
+A node's offload ratio rose in 200 ms and fell in 10 s, whatever happened at its targets. A target with a queue left the list, and its share went to the remaining ones. Near the capacity, the list soon had one node.
+That node's own ratio then rose to 1, which excluded it for seconds, and the next one took its place. One machine was saturated while the others were a third idle, and its full windows refused bookings everywhere.
+A late node and its clients did the same without a queue of their own.
+
+## Fix
+
+- Each neighbour has a limit on its share. The limit falls while the neighbour is more overloaded than the sender, and the ratio is at most the sum of the targets' limits. Clients leave a late node only while that sum allows it.
+- A neighbour whose queue is under half of the node's own is a target, even if it is not idle. The limits make that safe.
+
+`TestOffloadingCausesNoOverloadNearCapacity` has these runs, at five times the costs above and 560 bookings a second, with seeds 1, 2 and 3:
+
+| | goodput | booking p99, ms | failed bookings |
+| --- | --- | --- | --- |
+| Before | 516, 535, 502 | 1,659, 1,509, 1,860 | 9.9, 4.8, 1.5% |
+| After | 550, 544, 544 | 390, 362, 375 | 0 |
+
+| flags | before: goodput, p99 ms, failed | after |
+| --- | --- | --- |
+| `-cores 2 -rate 5000 -duration 10s -fault slow-node -slow-run-time 60ms -fault-start -4s` | 3,412, 1,007, 33% | 4,873, 338, 0 |
+| `-cores 2 -rate 5000 -duration 10s -uneven-machines 1` | 3,915, 2,034, 20% | 4,175, 1,346, 13% |
+| `-sites 20 -cores 1 -rate 5500 -duration 10s -uneven-machines 0.5`, with the fix of [B132](bug-132-late-node-overloads-follower.md) | 4,731, 1,971, 13% | 5,374, 512, 0 |
+
+## Variants
+
+A failover near the capacity needs offloading most, because one successor leads two shards. These runs are `-cores 1 -workload uneven -no-exhausted-records -records-per-site 3000 -warm-up 1500ms -fault-start 500ms -duration 7s`,
+with `-rate 2200 -fault cut-off` and `-rate 2100 -fault pause`. Each cell has the failed bookings of seeds 1 and 2.
+
+| variant | cut-off | pause |
+| --- | --- | --- |
+| 05db98d2 | 2.3, 10.7% | 0, 0.5% |
+| Any overloaded neighbour loses its share, a target needs an idle fifth of a processor, and a node without a target drops its ratio | 19.1, 16.3% | 12.1, 13.5% |
+| Only a more overloaded neighbour loses it, a busy sender raises its limits quickly, and the ratio stays | 12.5, 7.8% | 7.4, 1.0% |
+| **The same, and a shorter queue makes a target** | 4.5, 7.4% | 1.0, 0% |
+| That without the quick rise | 5.2, 11.7% | 9.3, 5.6% |
+
+The chosen variant's goodput in those four runs is 1 to 6% above that of 05db98d2.
+
+## Wrong guesses
+
+- **The retry hint was our first suspect.** With the hint of 412e638, goodput changed by about 1% at most in three overloads. It affects only the latency.
+- **One report with a long queue shows an overload.** An idle node reports such a wait now and then, and its decay takes several windows. A late node then kept work that its neighbours could take. The smoothed step delay must now show it too.
