@@ -8,9 +8,14 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-func (e *Engine) initFence(config *Config) {
+func (e *Engine) initFence(config *Config, minTimestamp clock.Timestamp) {
 	e.incarnation = e.newIncarnation()
-	e.clock = clock.New(config.Clock, e.settings.GetPolicy().UsesWallClock)
+	usesWallClock := e.settings.GetPolicy().UsesWallClock
+	e.clock = clock.New(config.Clock, usesWallClock)
+	// No recovery sets the wall clock back, and a clock above it would no longer follow it.
+	if !usesWallClock {
+		e.clock.MergeDurable(minTimestamp)
+	}
 	e.revocations = revocation.NewSet(e.clock, len(config.Topology.Groups), func(revocation.Revocation) {})
 }
 

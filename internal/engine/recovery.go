@@ -95,7 +95,7 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 	if e.IsStandby() || e.generation != state.Generation {
 		return recovery.Report{}, ErrRestartRequired
 	}
-	report := recovery.Report{Node: e.self, State: state, TopologyVersion: e.topology.GetVersion()}
+	report := recovery.Report{Node: e.self, State: state, TopologyVersion: e.topology.GetVersion(), Timestamp: e.clock.GetFloor()}
 	evidence := e.progress.ListAllEvidence()
 	for _, group := range e.topology.Groups {
 		report.Groups = append(report.Groups,

@@ -27,7 +27,7 @@ func restoreEngine(config Config, state generation.State) (*Engine, error) {
 		return nil, err
 	}
 	e := newBaseEngine(&config)
-	e.initFence(&config)
+	e.initFence(&config, plan.MinTimestamp)
 	e.initFollowerEnvironment(&config)
 	e.followerEnv.PlannedLosses = plan.GetLosses()
 	e.initRouter(&config)

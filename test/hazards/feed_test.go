@@ -2,16 +2,15 @@ package hazards
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -338,17 +337,56 @@ func TestCursorPassesRecoveredCommits(t *testing.T) {
 	behind.requireKeys("kept", "new", "later")
 }
 
-// After a recovery from old disks, a timestamp that a program has saved can be above every clock.
-func TestSavedTimestampSkipsNewCommits(t *testing.T) {
-	s := newScenario(t, withFixedPlacement)
-	const lead = 5 * time.Second
-	c := &consumer{s: s, query: changefeed.Query{After: s.getNow(nodeZ).Add(lead)}}
-	err := c.readToEnd()
-	s.commitEvent(nodeA, "new", 0)
-	s.runFor(2 * lead)
-	var violation error
-	if err == nil && c.readToEnd() == nil && len(c.keys) == 0 {
-		violation = errors.New("the consumer has neither the event that committed after its start nor an error")
+// recoverFromOldDisks commits the event kept. After lag node A fails, and all other disks return to that state.
+// It returns the clock of A at its failure.
+func (s *scenario) recoverFromOldDisks(lag time.Duration) clock.Timestamp {
+	s.t.Helper()
+	s.commitEvent(nodeA, "kept", 0)
+	s.runFor(stepTimeout)
+	var rollBacks []func()
+	for _, node := range s.cluster.GetNodes() {
+		rollBacks = append(rollBacks, s.cloneDisks(node.GetID()))
 	}
-	knownbug.ExpectFailure(t, "saved-timestamp-skips-new-commits", violation)
+	s.runFor(lag)
+	s.commitEvent(nodeA, "lost", 0)
+	lostAt := s.getNow(nodeA)
+	for _, node := range s.cluster.GetNodes() {
+		s.crashNode(node.GetID())
+	}
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	s.crashNode(nodeA)
+	s.runFor(stepTimeout)
+	s.recoverAt(nodeQ)
+	s.runFor(progressTimeout)
+	return lostAt
+}
+
+// The consumer starts only once a clock that had continued from the old disks would have passed its timestamp.
+func TestSavedTimestampSkipsNewCommits(t *testing.T) {
+	const lag = 3 * progressTimeout
+	s := newScenario(t, withFixedPlacement)
+	c := &consumer{s: s, query: changefeed.Query{After: s.recoverFromOldDisks(lag)}}
+	s.commitEvent(nodeB, "new", 0)
+	s.runFor(lag)
+	c.requireKeys("new")
+}
+
+// Node A is replaced, and so lacks the plan.
+func TestRecoveryStepExpiresChanges(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withCheckpoints)
+	s.recoverFromOldDisks(stepTimeout)
+	s.wipeDisks(nodeA)
+	s.runFor(progressTimeout)
+	s.restartShardsAfterCommit()
+	s.commitEvent(nodeB, "new", 0)
+	(&consumer{s: s}).requireKeys("kept", "new")
+}
+
+// A timestamp of the cluster that a restore has replaced can be above every clock.
+func TestFutureTimestampSkipsNewCommits(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	c := &consumer{s: s, query: changefeed.Query{After: s.getNow(nodeZ).Add(5 * time.Second)}}
+	c.requireError(changefeed.ReasonCursorInvalid)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -213,41 +212,61 @@ func TestCommitFindsNoIntent(t *testing.T) {
 	}
 }
 
-// As in TestCommitFindsNoIntent, but Y has an old disk that the plan assumes to be current, so it records no gap itself.
+// tearByOldDisk commits keptRecords and then x. Node X fails, and the disk of Y returns to a copy that lacks x.
+func (s *scenario) tearByOldDisk(keptRecords ...record) clock.Timestamp {
+	s.t.Helper()
+	writer := s.beginRoot(nodeA)
+	writer.writeRecords(1, keptRecords...)
+	s.runFor(deliveryDelay)
+	rollBack := s.cloneDisks(nodeY)
+	s.partitionNode(nodeZ, nodeX, nodeY)
+	writer.writeRecords(1, x)
+	s.partitionNode(nodeX, nodeA)
+	timestamp := writer.commitTransaction().Timestamp
+	s.crashNode(nodeX)
+	rollBack()
+	s.restoreLinks()
+	return timestamp
+}
+
+// Y has an old disk that the plan assumes to be current, so it records no gap itself.
 func TestCommitFindsNoIntentOnAssumedDisk(t *testing.T) {
-	for name, keptRecords := range map[string][]record{"no intent": {y}, "incomplete intent": {y, x2}} {
+	for name, test := range map[string]struct {
+		keptRecords []record
+		hasMarks    bool
+	}{"no intent": {[]record{y}, true}, "incomplete intent": {[]record{y, x2}, false}} {
 		t.Run(name, func(t *testing.T) {
 			s := newLossScenario(t)
-			writer := s.beginRoot(nodeA)
-			writer.writeRecords(1, keptRecords...)
-			s.runFor(deliveryDelay)
-			rollBack := s.cloneDisks(nodeY)
-			s.partitionNode(nodeZ, nodeX, nodeY)
-			writer.writeRecords(1, x)
-			s.partitionNode(nodeX, nodeA)
-			timestamp := writer.commitTransaction().Timestamp
-			s.crashNode(nodeX)
-			rollBack()
-			s.restoreLinks()
-			s.applyWithoutEvidence(nodeX)
+			timestamp := s.tearByOldDisk(test.keptRecords...)
+			s.applyWithoutEvidence(nodeX, test.hasMarks)
 			gaps := s.getGapReport(shardX).Gaps
 			s.requireCommittedValue(0, x)
-			s.requireCommittedValue(1, keptRecords...)
-			var violation error
+			s.requireCommittedValue(1, test.keptRecords...)
 			if len(gaps) != 1 || gaps[0].Causes != gap.LostIntents || !gaps[0].Contains(coordinatorA, timestamp) {
-				violation = fmt.Errorf("shard X has the gaps %+v, expected lost intents around %d", gaps, timestamp)
-			}
-			if slices.Contains(keptRecords, x2) {
-				knownbug.ExpectFailure(t, "assumed-disk-hides-incomplete-intent", violation)
-			} else if violation != nil {
-				t.Fatal(violation)
+				t.Fatalf("shard X has the gaps %+v, expected lost intents around %d", gaps, timestamp)
 			}
 		})
 	}
 }
 
-// applyWithoutEvidence runs recover --apply as if only the node lost had stored evidence.
-func (s *scenario) applyWithoutEvidence(lost ident.NodeID) {
+// The coordinator's leader is lost too, and its followers lose their power, so only their logs know of the last vote.
+func TestApplyInstallsIncompleteIntent(t *testing.T) {
+	s := newLossScenario(t)
+	timestamp := s.tearByOldDisk(y, x2)
+	s.crashNode(nodeA)
+	s.restartNodes(nodeP, nodeQ)
+	result, err := s.cluster.GetNode(nodeP).Recover(recovery.Request{Lost: []ident.NodeID{nodeA, nodeX}, AllowsApply: true})
+	s.requireSetup(err == nil && result.Plan != nil, "the command has no plan: %v", err)
+	if result.IsApplied {
+		t.Fatal("the plan claims to lose no commit")
+	}
+	s.recoverAt(nodeP)
+	s.requireGap(shardX, 0, timestamp)
+}
+
+// applyWithoutEvidence runs recover --apply as if only the node lost had stored evidence. Unless hasMarks, the logs
+// are reported like those of cluster version 8, which is the only way for a decision to remain without such evidence.
+func (s *scenario) applyWithoutEvidence(lost ident.NodeID, hasMarks bool) {
 	s.t.Helper()
 	gateway := s.cluster.GetNode(nodeP)
 	request := recovery.Request{Lost: []ident.NodeID{lost}, AllowsApply: true}
@@ -255,7 +274,10 @@ func (s *scenario) applyWithoutEvidence(lost ident.NodeID) {
 		answers := gateway.BroadcastRecoveryStep(nodes, step)
 		for _, answer := range answers {
 			for index := range answer.Report.Groups {
-				answer.Report.Groups[index].Evidence = nil
+				group := &answer.Report.Groups[index]
+				if group.Evidence = nil; group.Replica != nil {
+					group.Replica.HasMarks = group.Replica.HasMarks && hasMarks
+				}
 			}
 		}
 		return answers

@@ -25,7 +25,7 @@ func (v *groupView) planGroup(hosts *hostSelector, acceptsLoss bool, groupCount 
 		if plan.MayLoseCommits {
 			loss.Causes, loss.From = v.findGap()
 		} else {
-			plan.Assumed = assumed
+			plan.Assumed, loss.IsUnmarked = assumed, !source.HasMarks
 		}
 		plan.Losses = append(slices.Clip(plan.Losses), loss)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -25,6 +26,8 @@ type Plan struct {
 	Groups []GroupPlan
 	// Abandoned, unless zero, has superseded the nodes' generation. The plan gives up its commits.
 	Abandoned generation.ID `json:",omitzero"`
+	// MinTimestamp is the lowest clock reading of the generation. It exceeds those of the commits that any plan has lost.
+	MinTimestamp clock.Timestamp `json:",omitzero"`
 	// Inherited has the other groups of earlier plans, which a node may not have stored in its replicas before it froze.
 	Inherited []GroupPlan `json:",omitempty"`
 }

@@ -24,6 +24,8 @@ type Report struct {
 	Node            ident.NodeID
 	State           generation.State
 	TopologyVersion int
+	// Timestamp is the highest clock reading in the node's applied entries and checkpoints.
+	Timestamp clock.Timestamp `json:",omitzero"`
 	// AwaitedNodes has the nodes whose evidence a leader on this node waits for.
 	AwaitedNodes []ident.NodeID `json:",omitempty"`
 	// Groups has each group that the node knows, at the index of its ID minus 1.

@@ -122,7 +122,8 @@ func (c *Replica) Apply(term uint64, data []byte) error {
 	c.endRevokedSuspension()
 	c.env.Revocations.RevokeTerms(c.group, c.term)
 	c.retained.trimNonces()
-	c.retained.trimCommits(min(reading.Add(-retentionPeriod), c.env.Clock.GetAgeCutoff(retentionPeriod)))
+	cutoff := min(reading.Add(-retentionPeriod), c.env.Clock.GetAgeCutoff(retentionPeriod))
+	c.retained.trimCommits(c.changes.OmitRecoverySteps(cutoff, reading))
 	c.undelivered.queueDeferred(reading.Add(-replication.DeferralPeriod))
 	if c.leader != nil {
 		c.leader.handleApplied()

@@ -10,7 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// A forced recovery may shorten a coordinator's log, and later changes then get timestamps that a cursor has passed. So a
+// A forced recovery may shorten a coordinator's log, and a consumer may then have read changes that no longer exist. So a
 // cursor names its generation, and each coordinator logs the timestamp at which each later generation has continued it.
 
 // generationStart says that every change of the generation with nonce is above timestamp.
@@ -30,9 +30,26 @@ func (l *Log) findGeneration(nonce uint64) int {
 
 // LogGeneration precedes a leader's first decision, all of which are above closed. Generation 0 has the instance's nonce, and no record.
 func (s *Server) LogGeneration(closed clock.Timestamp) {
-	if nonce := s.env.Generation; nonce != s.env.Instance && s.log.findGeneration(nonce) < 0 {
-		putGenerationStart(s.batcher.BeginRecord(recordGeneration), generationStart{nonce: nonce, timestamp: closed})
+	if !s.isGenerationLogged() {
+		putGenerationStart(s.batcher.BeginRecord(recordGeneration), generationStart{nonce: s.env.Generation, timestamp: closed})
 	}
+}
+
+func (s *Server) isGenerationLogged() bool {
+	return s.env.Generation == s.env.Instance || s.log.findGeneration(s.env.Generation) >= 0
+}
+
+// OmitRecoverySteps lowers cutoff, which is a running time before the reading now, by each clock.RecoveryStep in between.
+// A generation that has run for that long is mistaken for one that began with a step, which only delays a deletion.
+func (l *Log) OmitRecoverySteps(cutoff, now clock.Timestamp) clock.Timestamp {
+	for _, start := range slices.Backward(l.generations) {
+		steps := max(now.Sub(start.timestamp), 0).Truncate(clock.RecoveryStep)
+		if cutoff >= start.timestamp.Add(steps) {
+			break
+		}
+		cutoff, now = cutoff.Add(-steps), now.Add(-steps)
+	}
+	return cutoff
 }
 
 // checkGeneration returns an error unless every change of a later generation than that of fetch follows fetch.After.

@@ -26,6 +26,8 @@ const (
 	pageTimeout, roundTimeout = time.Second, 5 * time.Second
 	// idleTimeout is how long a reader waits for its next request.
 	idleTimeout = 5 * time.Second
+	// maxStartLead is how far a timestamp that the cluster has issued may be ahead of every coordinator's clock.
+	maxStartLead = time.Second
 )
 
 // reader merges the changes of all coordinators for one consumer.
@@ -129,6 +131,10 @@ func (r *reader) advanceRequest() (byteCount int) {
 		r.sendPage(true)
 	case r.err != nil:
 		r.closeReader(r.err)
+	case isRoundFinished && request.start.Timestamp > env.Clock.GetNow().Add(maxStartLead):
+		// The clock has merged that of every coordinator, so later commits could precede the start.
+		r.closeReader(changefeed.NewCursorError(changefeed.ReasonCursorInvalid, "the request starts after timestamp %d, and the "+
+			"cluster has only reached %d, so that timestamp is of another cluster or precedes a restore", request.start.Timestamp, env.Clock.GetNow()))
 	case isRoundFinished && len(request.changes) > 0:
 		r.sendPage(false)
 	case isRoundFinished:

@@ -141,7 +141,7 @@ func (s *Server) HandleRequest(request *protocol.Request, done func(protocol.Res
 // Advance answers requests from the log, whose closed timestamp is closed. With hasMore, another step is due.
 func (s *Server) Advance(closed clock.Timestamp) (hasMore bool) {
 	isDue := s.ticker.Fire(s.env.Clock.GetElapsed(), maintenanceInterval)
-	if isDue {
+	if isDue && s.isGenerationLogged() {
 		s.enforceRetention()
 	}
 	s.budget = maxScanBytes
@@ -158,7 +158,8 @@ func (s *Server) Advance(closed clock.Timestamp) (hasMore bool) {
 
 // findRetained returns the number of the first segment that has a change within the limits.
 func (s *Server) findRetained(maxAge time.Duration, maxBytes int64) uint64 {
-	cutoff, endOffset := s.env.Clock.GetAgeCutoff(maxAge), s.log.sealedBytes+int64(len(s.log.open))
+	cutoff := s.log.OmitRecoverySteps(s.env.Clock.GetAgeCutoff(maxAge), s.env.Clock.GetNow())
+	endOffset := s.log.sealedBytes + int64(len(s.log.open))
 	byAge := s.log.findSegment(func(candidate *segment) bool { return candidate.last >= cutoff })
 	bySize := s.log.findSegment(func(candidate *segment) bool { return endOffset-candidate.startOffset < maxBytes })
 	return max(byAge, max(bySize, 1)-1)

@@ -1,6 +1,8 @@
 package gap
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -13,6 +15,9 @@ type PlannedLoss struct {
 	Causes Causes `json:",omitzero"`
 	// From is the timestamp up to which the entries that the source knew to be committed describe every commit.
 	From clock.Timestamp `json:",omitzero"`
+	// IsUnmarked reports an assumed log from before cluster version 9. A decision of that time has no mark of the votes
+	// that it depends on, so the plan cannot show that an intent has all the writes of its commit.
+	IsUnmarked bool `json:",omitzero"`
 	// GroupCount is the number of groups at the time of the plan. A later shard has no part in the loss.
 	GroupCount int
 }
@@ -43,4 +48,9 @@ func (p PlannedLosses) FindGap(checkedTerm uint64, group ident.GroupID) (causes 
 		}
 	}
 	return causes, from
+}
+
+// HasUnmarkedLog reports whether a loss above checkedTerm has PlannedLoss.IsUnmarked.
+func (p PlannedLosses) HasUnmarkedLog(checkedTerm uint64) bool {
+	return slices.ContainsFunc(p, func(loss PlannedLoss) bool { return loss.MinTerm > checkedTerm && loss.IsUnmarked })
 }

@@ -10,6 +10,8 @@ import (
 type LogSummary struct {
 	// HasData reports that the log or the checkpoint has an entry of a leader that served.
 	HasData bool
+	// HasMarks reports an entry with marks of other groups. Every later entry of any group has the marks that it depends on.
+	HasMarks bool `json:",omitzero"`
 	// Leaderships has the last mark of each leader that served from MinTerm on.
 	Leaderships []Mark
 	MinTerm     uint64
@@ -30,19 +32,20 @@ func (s *LogSummary) CountMissing(m Mark) uint64 {
 // SummarizeLog describes the replica of a hosted group.
 func (t *Tracker) SummarizeLog(group ident.GroupID) LogSummary {
 	g := t.findGuard(group)
-	logged, hasData := g.history, g.hasMachineData
+	logged, hasData, hasMarks := g.history, g.hasMachineData, g.appliedMarks.term != 0
 	logged.leaderships = slices.Clone(logged.leaderships)
 	for term, data := range t.host.IterateUnapplied(group) {
 		if isMachineEntry(data) {
 			logged.countEntry()
-			hasData = true
+			_, isMarked := cutMarks(data)
+			hasData, hasMarks = true, hasMarks || isMarked
 		} else {
 			// Apply reports a malformed entry.
 			_ = logged.applyEntry(term, data[1:])
 		}
 	}
 	return LogSummary{
-		HasData: hasData || logged.loggedAt != 0, Leaderships: logged.leaderships, Loss: g.history.loss,
+		HasData: hasData || logged.loggedAt != 0, HasMarks: hasMarks, Leaderships: logged.leaderships, Loss: g.history.loss,
 		MinTerm: max(logged.minTerm, t.host.GetDescriptor(group).MinTerm),
 		Applied: g.history.getLastEvidence(),
 	}

@@ -141,15 +141,17 @@ func (o *coordinatorState) findLostDecisions(losses []protocol.Loss) clock.Times
 	return from
 }
 
-// detectLostIntents reports each new commit for which the shard has no prepared transaction.
+// detectLostIntents reports each new commit for which the shard has no prepared transaction, or may have only a part of
+// one. If the decision has the mark of the last vote, the plan has already found such a part.
 func (o *coordinatorState) detectLostIntents(commits []protocol.Commit) {
 	from, to := clock.Never, clock.Timestamp(0)
+	isUnmarked := o.leader.env.PlannedLosses[o.leader.replica.group].HasUnmarkedLog(o.lastCheck.ShardTerm)
 	for index := range commits {
 		commit := &commits[index]
 		if commit.Timestamp <= o.getReceived() {
 			continue
 		}
-		if t := o.leader.findTransaction(o.getCommitID(commit)); t == nil || !t.IsPrepared() {
+		if t := o.leader.findTransaction(o.getCommitID(commit)); isUnmarked || t == nil || !t.IsPrepared() {
 			from, to = min(from, commit.Timestamp-1), max(to, commit.Timestamp)
 		}
 	}
