@@ -31,6 +31,8 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 	case step.Plan != nil:
 		defer n.Config.Wake()
 		return recovery.Report{}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
+	case step.OmitsGroups:
+		return recovery.Report{Node: n.Config.Self, State: state}, nil
 	case step.Freezes:
 		// Unless this process freezes the directory, no replica counts as recovered.
 		if running, err := n.Engine.buildReport(state); err == nil && state.Phase == generation.PhaseActive {
@@ -41,6 +43,9 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 			n.Cache.StoreRunningReport(running)
 		}
 		if err := n.Freeze(); err != nil {
+			return recovery.Report{}, err
+		}
+		if err := n.Config.Lifecycle.Reserve(step.Reservation); err != nil {
 			return recovery.Report{}, err
 		}
 		return n.getStoredReport()

@@ -69,8 +69,12 @@ func (h Header) hasSameGeneration(other Header) bool {
 	return h.Generation == other.Generation && h.GenerationNonce == other.GenerationNonce
 }
 
-// IsBefore reports whether h has an earlier snapshot than other, which is of the same cluster.
+// IsBefore reports whether h has an earlier snapshot than other, which is of the same cluster. Of two generations with
+// one counter, nothing shows which continues, and their timestamps are unrelated.
 func (h Header) IsBefore(other Header) bool {
+	if h.Generation == other.Generation && !h.hasSameGeneration(other) {
+		return h.CreatedAt.Before(other.CreatedAt)
+	}
 	return cmp.Or(cmp.Compare(h.Generation, other.Generation), cmp.Compare(h.Timestamp, other.Timestamp)) < 0
 }
 
@@ -96,7 +100,7 @@ func (h Header) isRestoredSuccessor(previous Header) bool {
 func (h Header) CheckSuccessor(previous Header) error {
 	createdAt := previous.CreatedAt.Format(time.RFC3339)
 	switch isSame := h.hasSameInstance(previous); {
-	case isSame && !h.hasSameGeneration(previous) && h.Generation <= previous.Generation:
+	case isSame && !h.hasSameGeneration(previous) && !previous.IsBefore(h):
 		return txerror.New(txerror.InvalidArgument, "backup %s of %s stays, because it follows a forced recovery (generation %d) in which the nodes of "+
 			"this snapshot (generation %d) took no part; back up the side that continues, or choose another path", previous.ID, createdAt, previous.Generation, h.Generation)
 	case isSame && h.IsBefore(previous):

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 func TestSuccessorOfBackupWithoutAnInstance(t *testing.T) {
@@ -39,7 +37,13 @@ func TestSuccessorWithEqualGenerationCounter(t *testing.T) {
 		t.Fatalf("setup: a higher counter is refused: %v", err)
 	}
 	next.Generation = previous.Generation
-	knownbug.ExpectFailure(t, "equal-counter-refuses-backups", next.CheckSuccessor(previous))
+	next.Timestamp = previous.Timestamp - 1
+	if err := next.CheckSuccessor(previous); err != nil || next.IsBefore(previous) {
+		t.Fatalf("the later backup does not succeed the earlier one: %v", err)
+	}
+	if next.IncludesCommits(previous) {
+		t.Fatal("the earlier backup is not kept")
+	}
 }
 
 func TestSuccessorOfClusterWhoseClockWasAhead(t *testing.T) {

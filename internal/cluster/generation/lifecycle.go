@@ -18,7 +18,7 @@ var ErrRefused = errors.New("the data directory refuses the generation")
 //	empty           --Join, Apply-->  active
 //	active          --Observe------>  stopped
 //	any other state --Freeze------->  frozen
-//	frozen          --Apply-------->  active in a later generation
+//	frozen          --Apply-------->  active in a later generation, or frozen in one below its Reservation
 //	stopped, frozen --Discard------>  empty
 type Lifecycle struct {
 	// mutex orders the transitions.
@@ -74,7 +74,8 @@ func (l *Lifecycle) Freeze() error {
 }
 
 // Apply starts generation next in an empty or frozen directory that has token, and stores plan with it. A repeat
-// changes nothing. The node stops at once if it has heard of a generation that supersedes next.
+// changes nothing. The node stops at once if it has heard of a generation that supersedes next, and stays frozen if it
+// has reserved a higher counter.
 func (l *Lifecycle) Apply(token Token, cluster instance.ID, next ID, plan []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -97,6 +98,9 @@ func (l *Lifecycle) Apply(token Token, cluster instance.ID, next ID, plan []byte
 	applied := State{Instance: cluster, Generation: next, Token: token, Plan: plan}
 	if state.Highest.Supersedes(next) {
 		applied.Highest, applied.Phase = state.Highest, PhaseStopped
+	}
+	if state.Reservation.Counter > next.Counter {
+		applied.Reservation, applied.Phase = state.Reservation, PhaseFrozen
 	}
 	return l.saveState(applied)
 }

@@ -31,6 +31,8 @@ type State struct {
 	// Highest is the generation with the highest counter among those that have superseded Generation, or zero.
 	Highest ID    `json:"highest_generation,omitzero"`
 	Phase   Phase `json:"phase,omitzero"`
+	// Reservation is zero unless the directory is frozen.
+	Reservation Reservation `json:"reservation,omitzero"`
 	// Plan is the argument of the Lifecycle.Apply that started Generation. It is immutable.
 	Plan []byte `json:"plan,omitempty"`
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
@@ -10,9 +11,10 @@ import (
 )
 
 // CheckDiscard fails unless the cluster has continued without the frozen or stopped directory of node self. A frozen
-// one may have the only copies for an interrupted plan, so a member must show a later plan that omits it.
+// one may have the only copies for an interrupted plan, so a member must show a later plan that omits it. A
+// generation that only one node has stored has never served, so it takes two to supersede a stopped one.
 func CheckDiscard(layout *topology.Topology, self ident.NodeID, state generation.State, broadcast Broadcast) error {
-	if err := state.CheckDiscard(); err != nil || state.Phase != generation.PhaseFrozen {
+	if err := state.CheckDiscard(); err != nil {
 		return err
 	}
 	var peers []ident.NodeID
@@ -22,10 +24,13 @@ func CheckDiscard(layout *topology.Topology, self ident.NodeID, state generation
 		}
 	}
 	var reports []Report
-	for _, answer := range broadcast(peers, Step{}) {
+	for _, answer := range broadcast(peers, Step{OmitsGroups: true}) {
 		if answer.Err == nil && (state.IsEmpty() || answer.Report.State.Instance == state.Instance) {
 			reports = append(reports, answer.Report)
 		}
+	}
+	if state.Phase == generation.PhaseStopped {
+		return checkSuperseded(state, reports)
 	}
 	hasLaterPlan := func(report Report) bool {
 		if state.IsEmpty() {
@@ -44,4 +49,18 @@ func CheckDiscard(layout *topology.Topology, self ident.NodeID, state generation
 		return errors.New("the plan of an interrupted recovery needs this node's data; repeat `fencetx recover`")
 	}
 	return nil
+}
+
+// checkSuperseded fails unless two of reports have one generation above that of state.
+func checkSuperseded(state generation.State, reports []Report) error {
+	isSeen := map[generation.ID]bool{}
+	for _, report := range reports {
+		id := report.State.Generation
+		if isSeen[id] && id.Counter > state.Generation.Counter {
+			return nil
+		}
+		isSeen[id] = true
+	}
+	return fmt.Errorf("fewer than two nodes of generation %s answer, so its recovery may be unfinished; start them and repeat, "+
+		"or run `fencetx recover` on this side to keep it", state.Highest)
 }

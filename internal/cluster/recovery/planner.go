@@ -20,10 +20,10 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 		return nil, err
 	}
 	plan := &Plan{Instance: reference.State.Instance, Tokens: map[ident.NodeID]generation.Token{}}
+	plan.Generation.Counter = selectReservation(reports).Counter
 	plan.Lost = slices.Compact(slices.Sorted(slices.Values(request.Lost)))
 	for _, report := range reports {
 		plan.Tokens[report.Node] = report.State.Token
-		plan.Generation.Counter = max(plan.Generation.Counter, report.State.GetNextCounter())
 		if highest := report.State.Highest; highest.IsValid() && highest.Counter >= plan.Abandoned.Counter {
 			plan.Abandoned = highest
 		}

@@ -39,6 +39,10 @@ func (r Request) allowsPlan(plan *Plan) bool {
 type Step struct {
 	// Freezes makes the node freeze its directory and stop its engine before it reports.
 	Freezes bool
+	// Reservation is for the frozen directory to store.
+	Reservation generation.Reservation `json:",omitzero"`
+	// OmitsGroups asks only for the Report's Node and State.
+	OmitsGroups bool `json:",omitzero"`
 	// Plan, unless nil, is for the node to apply. The Report is then unused.
 	Plan *Plan `json:",omitempty"`
 }
@@ -97,7 +101,8 @@ func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Resul
 // listPendingNodes returns the nodes that plan names and that have yet to apply it.
 func listPendingNodes(plan *Plan, reports []Report) (nodes []ident.NodeID) {
 	for _, report := range reports {
-		if report.State.Token == plan.Tokens[report.Node] && report.State.Phase == generation.PhaseFrozen {
+		state := report.State
+		if state.Token == plan.Tokens[report.Node] && state.Phase == generation.PhaseFrozen && state.Generation != plan.Generation {
 			nodes = append(nodes, report.Node)
 		}
 	}
@@ -163,11 +168,11 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 		return Result{Plan: preview}, nil
 	}
 	survivors := listNodes(reports)
-	if reports, err = c.runStep(survivors, Step{Freezes: true}); err != nil {
+	if reports, err = c.runStep(survivors, Step{Freezes: true, Reservation: selectReservation(reports)}); err != nil {
 		return Result{}, err
 	}
 	plan, err := ComputePlan(c.layout, reports, c.request)
-	if err != nil {
+	if err != nil || !isReserved(reports) {
 		return c.restartCommand()
 	}
 	if !c.request.allowsPlan(plan) {
@@ -183,7 +188,8 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 }
 
 // restartCommand follows a freeze whose reports allow no plan, although the preview had one. An overlapping command has
-// then applied its plan to only some nodes, and a new Run completes that. After any other cause, its preview fails.
+// then reserved a counter, or applied its plan to only some nodes, and a new Run completes that. After any other cause,
+// its preview fails.
 func (c *command) restartCommand() (Result, error) {
 	result, err := Run(c.layout, c.request, c.broadcast)
 	if err != nil && !errors.Is(err, ErrInterrupted) {

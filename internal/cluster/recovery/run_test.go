@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
@@ -26,6 +24,8 @@ type testCluster struct {
 	reports    map[ident.NodeID]*Report
 	// beforeStep, unless nil, precedes each request to a node. An error loses the request.
 	beforeStep func(ident.NodeID, Step) error
+	// reservedCounters has the counter that each node had reserved when it last got a plan.
+	reservedCounters [6]uint64
 }
 
 func newTestCluster(t *testing.T, state groupState) *testCluster {
@@ -54,9 +54,10 @@ func (c *testCluster) runStep(node ident.NodeID, step Step) Answer {
 	}
 	var err error
 	if step.Plan != nil {
+		c.reservedCounters[node] = lifecycle.GetState().Reservation.Counter
 		err = step.Plan.ApplyTo(node, lifecycle)
 	} else if step.Freezes {
-		err = lifecycle.Freeze()
+		err = errors.Join(lifecycle.Freeze(), lifecycle.Reserve(step.Reservation))
 	}
 	report := *c.reports[node]
 	report.State, report.Groups = lifecycle.GetState(), slices.Clone(report.Groups)
@@ -67,9 +68,11 @@ func (c *testCluster) runStep(node ident.NodeID, step Step) Answer {
 }
 
 func (c *testCluster) runCommand(request Request) (Result, error) {
-	return Run(buildLayout(c.t), request, func(nodes []ident.NodeID, step Step) []Answer {
-		return container.ConvertSlice(nodes, func(node ident.NodeID) Answer { return c.runStep(node, step) })
-	})
+	return Run(buildLayout(c.t), request, c.broadcastStep)
+}
+
+func (c *testCluster) broadcastStep(nodes []ident.NodeID, step Step) []Answer {
+	return container.ConvertSlice(nodes, func(node ident.NodeID) Answer { return c.runStep(node, step) })
 }
 
 // requireActive fails unless all nodes are active in one generation, which has counter.
@@ -337,24 +340,82 @@ func (c *testCluster) runWithout(lost nodeList, receiver ident.NodeID) {
 	}
 }
 
+// requireOutdated fails if the generation of node failed supersedes that of node d, which must serve.
+func (c *testCluster) requireOutdated(failed ident.NodeID) {
+	c.t.Helper()
+	stored, serving := c.lifecycles[failed].GetState().Generation, c.lifecycles[4].GetState()
+	if serving.Phase != generation.PhaseActive || stored.Counter == 0 {
+		c.t.Fatalf("setup: the failed node has generation %s, and node d has the state %+v", stored, serving)
+	}
+	if stored.Supersedes(serving.Generation) {
+		c.t.Fatalf("generation %s of the failed node stops generation %s", stored, serving.Generation)
+	}
+}
+
 func TestRepeatReusesCounter(t *testing.T) {
 	c := newLostVoterCluster(t)
 	c.runWithout(nodeList{1}, 2)
 	c.runWithout(nodeList{1, 2}, 0)
-	var violation error
-	if failed, serving := c.lifecycles[2].GetState().Generation, c.lifecycles[5].GetState().Generation; failed.Supersedes(serving) {
-		violation = fmt.Errorf("generation %s of the failed node stops generation %s", failed, serving)
-	}
-	knownbug.ExpectFailure(t, "returning-node-stops-cluster", violation)
+	c.requireOutdated(2)
 }
 
-// Only node b stores the plan of a repeated command. A higher counter there would permit the discard of the serving nodes.
+// The repeat has the same nodes, but b has an empty directory instead of the one with the plan.
+func TestEmptiedNodeReusesCounter(t *testing.T) {
+	c := newLostVoterCluster(t)
+	c.runWithout(nodeList{1}, 2)
+	failed := c.lifecycles[2]
+	c.lifecycles[2], c.reports[2].Groups[0].Replica = memdisk.New().OpenLifecycle(rand.Uint64), nil
+	c.runWithout(nodeList{1}, 0)
+	c.lifecycles[2] = failed
+	c.requireOutdated(2)
+}
+
+// Node a has stored the first plan, and node b the second. The last command finds the first.
+func TestCompletedPlanServesBelowReservation(t *testing.T) {
+	c := newTestCluster(t, newHealthyState())
+	c.runWithout(nodeList{2}, 1)
+	c.runWithout(nodeList{1}, 2)
+	c.beforeStep = func(node ident.NodeID, step Step) error {
+		if node == 2 || step.Freezes {
+			return errNoAnswer
+		}
+		return nil
+	}
+	_, err := c.runCommand(Request{Lost: nodeList{2}, AcceptsLoss: true, EmptyGroups: []ident.GroupID{1}})
+	if state := c.lifecycles[4].GetState(); state.Phase != generation.PhaseFrozen || state.Generation.Counter != 1 {
+		t.Fatalf("node d has the state %+v after the error %v, expected to be frozen in generation 1", state, err)
+	}
+	c.runWithout(nodeList{2}, 0)
+	c.requireOutdated(2)
+}
+
+// Between this command's preview and its freeze, one without b reserves the same counter at d.
+func TestOverlappingCommandTakesCounter(t *testing.T) {
+	c := newLostVoterCluster(t)
+	c.beforeStep = func(_ ident.NodeID, step Step) error {
+		if step.Freezes {
+			c.beforeStep = nil
+			c.runStep(4, Step{Freezes: true, Reservation: generation.Reservation{Counter: 1, Participants: 1}})
+		}
+		return nil
+	}
+	result, err := c.runCommand(Request{Lost: nodeList{1}, AllowsApply: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c.requireActive(2); c.reservedCounters[5] != result.Plan.Generation.Counter {
+		t.Fatalf("node e has reserved counter %d for generation %s", c.reservedCounters[5], result.Plan.Generation)
+	}
+}
+
+// Only node b stores the plan of a repeated command. It must not permit the discard of the serving nodes.
 func TestUnfinishedPlanPermitsDiscard(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstLost, secondLost, lastLost nodeList
 	}{
 		"fewer lost nodes":       {nodeList{1, 4}, nodeList{1, 4}, nodeList{2}},
 		"disjoint nodes":         {nodeList{1, 4}, nodeList{1, 4}, nodeList{2, 3, 5}},
+		"disjoint, two counters": {nodeList{1, 4}, nodeList{1, 4, 5}, nodeList{2, 3, 5}},
 		"completed earlier plan": {nodeList{2}, nodeList{1}, nodeList{2}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -363,13 +424,13 @@ func TestUnfinishedPlanPermitsDiscard(t *testing.T) {
 			c.runWithout(test.firstLost, 1)
 			c.runWithout(test.secondLost, 2)
 			c.runWithout(test.lastLost, 0)
-			state := c.lifecycles[4].GetState()
-			state.Highest = c.lifecycles[2].GetState().Generation
-			if state.Phase != generation.PhaseActive || state.Highest.Counter == 0 {
+			serving, unfinished := c.lifecycles[4], c.lifecycles[2].GetState().Generation
+			if state := serving.GetState(); state.Phase != generation.PhaseActive || unfinished.Counter == 0 || serving.Observe(unfinished) != nil {
 				t.Fatalf("setup: node d has the state %+v", state)
 			}
-			if state.CheckDiscard() == nil {
-				t.Fatalf("the unfinished generation %s permits the discard of generation %s", state.Highest, state.Generation)
+			c.beforeStep = nil
+			if state := serving.GetState(); CheckDiscard(buildLayout(t), 4, state, c.broadcastStep) == nil {
+				t.Fatalf("the unfinished generation %s permits the discard of generation %s", unfinished, state.Generation)
 			}
 		})
 	}
