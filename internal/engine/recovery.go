@@ -30,8 +30,11 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 	switch state := n.Config.Lifecycle.GetState(); {
 	case step.Plan != nil:
 		defer n.Config.Wake()
-		return recovery.Report{}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
+		return recovery.Report{Node: n.Config.Self}, step.Plan.ApplyTo(n.Config.Self, n.Config.Lifecycle)
 	case step.OmitsGroups:
+		if step.OmitsPlan {
+			state.Plan = nil
+		}
 		return recovery.Report{Node: n.Config.Self, State: state}, nil
 	case step.Freezes:
 		// Unless this process freezes the directory, no replica counts as recovered.
@@ -104,7 +107,7 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 	evidence := e.progress.ListAllEvidence()
 	for _, group := range e.topology.Groups {
 		report.Groups = append(report.Groups,
-			recovery.GroupReport{Descriptor: *e.host.GetDescriptor(group.ID), Evidence: evidence[group.ID-1]})
+			recovery.GroupReport{ID: group.ID, Descriptor: *e.host.GetDescriptor(group.ID), Evidence: evidence[group.ID-1]})
 	}
 	for _, status := range e.host.GetStatus() {
 		if status.IsSetAsideDue {

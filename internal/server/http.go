@@ -49,6 +49,13 @@ const (
 	responseFlushTimeout = 200 * time.Millisecond
 )
 
+func selectAdminRequestLimit(method connect.Spec) []connect.HandlerOption {
+	if method.Procedure == adminv1.AdminServiceRunRecoveryStepProcedure {
+		return []connect.HandlerOption{connect.WithReadMaxBytes(maxRecoveryStepBytes)}
+	}
+	return []connect.HandlerOption{connect.WithReadMaxBytes(maxAdminRequestBytes)}
+}
+
 func (s *Server) openClientPort() error {
 	listener, err := socket.Listen(s.config.ClientListenAddress)
 	if err != nil {
@@ -146,7 +153,8 @@ func (s *Server) Serve(handler http.Handler) error {
 	}
 	mux.HandleFunc(crashReportPattern, s.serveCrashReport)
 	mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
-	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAdminServiceHandler(adminService{s}, connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
+	mux.Handle(directgrpc.ReportTruncation(adminv1.NewAdminServiceHandler(adminService{s}, strictjson.WithCodec(),
+		connect.WithConditionalHandlerOptions(selectAdminRequestLimit))))
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewBackupServiceHandler(backupService{s.backupCollector.Cluster},
 		connect.WithReadMaxBytes(maxAdminRequestBytes), strictjson.WithCodec())))
 	mux.Handle(directgrpc.ReportTruncation(adminv1.NewDirectoryServiceHandler(&directoryService{server: s},

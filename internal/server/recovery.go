@@ -3,17 +3,11 @@ package server
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
-	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -21,12 +15,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 	"github.com/galloway-freight/fencetx/internal/storage"
-)
-
-const (
-	maxConcurrentRecoverySteps = 512
-	// lostNodeTimeout bounds the wait for a node in --lost, which only a prompt answer shows to be usable.
-	lostNodeTimeout = 5 * time.Second
 )
 
 func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1.RecoverRequest],
@@ -74,74 +62,6 @@ func findMemberIDs(layout *topology.Topology, names []string) (ids []ident.NodeI
 		ids = append(ids, node.ID)
 	}
 	return ids, nil
-}
-
-// broadcastRecoveryStep is a recovery.Broadcast. The step gets half of the time that remains of ctx, so that the caller
-// can still learn which node has not finished it.
-func (s *Server) broadcastRecoveryStep(ctx context.Context, nodes, lost []ident.NodeID, step recovery.Step) []recovery.Answer {
-	timeout := time.Duration(math.MaxInt64)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = time.Until(deadline) / 2
-	}
-	answers := make([]recovery.Answer, len(nodes))
-	var requests errgroup.Group
-	requests.SetLimit(maxConcurrentRecoverySteps)
-	for index, node := range nodes {
-		requests.Go(func() error {
-			answer, timeout := &answers[index], timeout
-			if slices.Contains(lost, node) {
-				timeout = min(timeout, lostNodeTimeout)
-			}
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			startedAt := time.Now()
-			answer.Report, answer.Err = s.sendRecoveryStep(ctx, node, step)
-			// The node's own copy of the deadline is rounded down, and so may end first.
-			if answer.Err != nil && time.Since(startedAt) >= timeout-timeout/10 {
-				answer.Err = fmt.Errorf("it has not finished the step in %s; check its disk, and stop it or raise --timeout", timeout.Round(time.Second))
-			}
-			return nil
-		})
-	}
-	_ = requests.Wait() // The answers have the errors.
-	return answers
-}
-
-func (s *Server) sendRecoveryStep(ctx context.Context, node ident.NodeID, step recovery.Step) (report recovery.Report, err error) {
-	// A step may read the node's whole log, so only this request has a timeout that detects a silent node.
-	status, err := admin.FetchMemberStatus(ctx, s.getPeers(), node)
-	if err != nil {
-		return report, err
-	}
-	request := &adminv1.RunRecoveryStepRequest{Target: &adminv1.Target{ClusterId: status.ClusterId, Node: status.Name}}
-	if request.Step, err = json.Marshal(step); err != nil {
-		return report, err
-	}
-	response, err := s.newAdminClient(node).RunRecoveryStep(ctx, request)
-	if err == nil {
-		err = json.Unmarshal(response.Report, &report)
-	}
-	return report, err
-}
-
-func (a adminService) RunRecoveryStep(ctx context.Context, request *connect.Request[adminv1.RunRecoveryStepRequest],
-) (*connect.Response[adminv1.RunRecoveryStepResponse], error) {
-	if err := a.server.checkTarget(request.Msg.Target); err != nil {
-		return nil, err
-	}
-	var step recovery.Step
-	if err := json.Unmarshal(request.Msg.Step, &step); err != nil {
-		return nil, newArgumentError("decode step: %w", err)
-	}
-	if step.Freezes || step.Plan != nil {
-		a.server.interruptExport()
-	}
-	report, err := a.server.runRecoveryStep(ctx, step)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	encoded, err := json.Marshal(report)
-	return connect.NewResponse(&adminv1.RunRecoveryStepResponse{Report: encoded}), err
 }
 
 // runRecoveryStep returns from a plan once the node has started its engine in that generation.

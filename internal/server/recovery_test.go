@@ -1,28 +1,32 @@
 package server
 
 import (
-	"encoding/json"
-	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/engine/gap"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// sendRecoveryStep sends a step as JSON in one request. Five sites may have 1,024 shards each.
+// The plan has the highest number of groups and no token, so the node must read all of it and then refuse it.
 func TestLargeRecoveryPlanFitsAdminRequest(t *testing.T) {
-	const groupCount = 5 * 1024
-	plan, voters := &recovery.Plan{Lost: []ident.NodeID{1, 2}}, []ident.NodeID{3, 4, 5}
-	for id := range ident.GroupID(groupCount) {
-		plan.Groups = append(plan.Groups, recovery.GroupPlan{ID: id + 1, Descriptor: topology.NewDescriptor(voters...), StartTerm: 2, Kept: voters[:1], MayLoseCommits: true})
+	plan, random := &recovery.Plan{}, rand.New(rand.NewPCG(1, 1))
+	drawNode := func() ident.NodeID { return ident.NodeID(1 + random.IntN(3000)) }
+	for id := range ident.GroupID(topology.MaxGroupCount) {
+		voters, term := []ident.NodeID{drawNode(), drawNode(), drawNode()}, 1024+random.Uint64N(100)
+		descriptor := topology.NewDescriptor(voters...)
+		descriptor.MinLog = topology.LogPosition{Term: term - 1024, Index: random.Uint64N(1e9)}
+		plan.Groups = append(plan.Groups, recovery.GroupPlan{ID: id + 1, Descriptor: descriptor, StartTerm: term, Kept: voters[:2], MayLoseCommits: true,
+			Losses: gap.PlannedLosses{{MinTerm: term, Causes: gap.AcceptedLoss, From: clock.Timestamp(random.Int64N(1e16))}}})
 	}
-	encoded, err := json.Marshal(recovery.Step{Plan: plan})
-	checkNoError(t, err)
-	var violation error
-	if len(encoded) > maxAdminRequestBytes {
-		violation = fmt.Errorf("the plan of %d groups has %d bytes, above maxAdminRequestBytes %d", groupCount, len(encoded), maxAdminRequestBytes)
+	server := startServer(t, newLayout(t, false), 0)
+	err := server.broadcastRecoveryStep(t.Context(), []ident.NodeID{server.config.ID}, nil, recovery.Step{Plan: plan})[0].Err
+	if err == nil || !strings.Contains(err.Error(), generation.ErrRefused.Error()) {
+		t.Errorf("the error is %v, expected %v", err, generation.ErrRefused)
 	}
-	knownbug.ExpectFailure(t, "recovery-plan-exceeds-request-limit", violation)
 }

@@ -29,16 +29,24 @@ type groupView struct {
 	maxTerm  uint64
 }
 
-func newGroupView(group topology.Group, previous GroupPlan, reports []Report, preferred []ident.NodeID) *groupView {
-	id := group.ID
-	v := &groupView{id: id, survivors: listNodes(reports), newest: group.Initial, previous: previous, maxTerm: previous.StartTerm}
+// listGroupViews returns a view for each group of layout.
+func listGroupViews(layout *topology.Topology, previous *Plan, reports []Report, preferred []ident.NodeID) []groupView {
+	views, survivors, previousGroups := make([]groupView, len(layout.Groups)), listNodes(reports), previous.indexGroups()
+	for index, group := range layout.Groups {
+		planned := previousGroups[group.ID]
+		views[index] = groupView{id: group.ID, survivors: survivors, newest: group.Initial, previous: planned, maxTerm: planned.StartTerm}
+	}
 	for _, report := range reports {
-		if int(id) <= len(report.Groups) {
-			v.addReport(report.Node, report.Groups[id-1])
+		for _, group := range report.Groups {
+			if int(group.ID) <= len(views) {
+				views[group.ID-1].addReport(report.Node, group)
+			}
 		}
 	}
-	v.sortReplicas(preferred)
-	return v
+	for index := range views {
+		views[index].sortReplicas(preferred)
+	}
+	return views
 }
 
 func (v *groupView) addReport(node ident.NodeID, report GroupReport) {

@@ -43,8 +43,8 @@ func (v *groupView) planGroup(hosts *hostSelector, acceptsLoss bool, groupCount 
 func (v *groupView) findGap() (causes gap.Causes, from clock.Timestamp) {
 	source := v.getSource()
 	precedesSource := func(known lossdetection.Loss) bool {
-		return source.CountMissing(known.Mark) > 0 &&
-			(lossdetection.CompareMarks(known.Mark, source.Applied.Mark) <= 0 || known.ReceivedAt < source.Applied.ReceivedAt)
+		return source.CountMissing(known.Mark) > 0 && !known.IsSameLeadership(source.Applied.Mark) &&
+			(known.Term <= source.Applied.Term || known.ReceivedAt < source.Applied.ReceivedAt)
 	}
 	switch {
 	case source.IsCheckpointDamaged || !source.HasData:

@@ -32,9 +32,8 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 	if err != nil {
 		return nil, err
 	}
-	hosts, previousGroups := newHostSelector(layout, reports), previous.indexGroups()
-	for _, group := range layout.Groups {
-		view := newGroupView(group, previousGroups[group.ID], reports, request.Preferred)
+	hosts := newHostSelector(layout, reports)
+	for _, view := range listGroupViews(layout, previous, reports, request.Preferred) {
 		if err := view.checkChoice(layout, request.Preferred); err != nil {
 			return nil, err
 		}
@@ -107,7 +106,8 @@ func readAppliedPlan(reports []Report) (*Plan, error) {
 }
 
 func (p *Plan) inheritGroups(previous *Plan) {
+	replaced := p.indexGroups()
 	p.Inherited = slices.DeleteFunc(slices.Concat(previous.Inherited, previous.Groups), func(earlier GroupPlan) bool {
-		return slices.ContainsFunc(p.Groups, func(group GroupPlan) bool { return group.ID == earlier.ID })
+		return replaced[earlier.ID].ID != 0
 	})
 }

@@ -91,7 +91,7 @@ func (g groupState) buildReports() (reports []Report) {
 		if !slices.Contains(g.lost, node) {
 			state := generation.State{Instance: testInstance, Generation: generation.GetInitialID(testInstance)}
 			state.Token = generation.Token(node)
-			reports = append(reports, Report{Node: node, State: state, Groups: []GroupReport{{Replica: g.replicas[node]}}})
+			reports = append(reports, Report{Node: node, State: state, Groups: []GroupReport{{ID: 1, Replica: g.replicas[node]}}})
 		}
 	}
 	reports[0].Groups[0].Descriptor = g.descriptor

@@ -28,7 +28,7 @@ type Report struct {
 	Timestamp clock.Timestamp `json:",omitzero"`
 	// AwaitedNodes has the nodes whose evidence a leader on this node waits for.
 	AwaitedNodes []ident.NodeID `json:",omitempty"`
-	// Groups has each group that the node knows, at the index of its ID minus 1.
+	// Groups has each group that the node knows, in the order of their IDs. MergeReports omits some.
 	Groups []GroupReport
 }
 
@@ -40,15 +40,20 @@ func (r Report) hasSameHistory(other Report) bool {
 func (r Report) withEvidence(earlier Report) Report {
 	r.Groups = slices.Clone(r.Groups)
 	for index := range r.Groups {
-		var known GroupReport
-		if index < len(earlier.Groups) {
-			known = earlier.Groups[index]
+		group := &r.Groups[index]
+		if group.Evidence = nil; group.Replica != nil {
+			group.Replica = new(*group.Replica)
+			group.Replica.Applied = lossdetection.Evidence{}
+		}
+	}
+	for _, known := range earlier.Groups {
+		index, isFound := slices.BinarySearchFunc(r.Groups, known.ID, func(group GroupReport, id ident.GroupID) int { return cmp.Compare(group.ID, id) })
+		if !isFound {
+			r.Groups = slices.Insert(r.Groups, index, GroupReport{ID: known.ID})
 		}
 		group := &r.Groups[index]
-		group.Evidence = known.Evidence
-		if group.Replica != nil {
-			group.Replica = new(*group.Replica)
-			group.Replica.Applied = cmp.Or(known.Replica, &Replica{}).Applied
+		if group.Evidence = known.Evidence; group.Replica != nil && known.Replica != nil {
+			group.Replica.Applied = known.Replica.Applied
 		}
 	}
 	return r
@@ -65,8 +70,9 @@ func (r Report) CopyRecoveryStates(running Report) {
 
 // GroupReport is what one node stores about one group.
 type GroupReport struct {
-	// Descriptor is the newest committed one that the node knows.
-	Descriptor topology.Descriptor
+	ID ident.GroupID
+	// Descriptor is the newest committed one that the node knows, or zero after MergeReports.
+	Descriptor topology.Descriptor      `json:",omitzero"`
 	Evidence   []lossdetection.Evidence `json:",omitempty"`
 	// Replica is nil if the node has none.
 	Replica *Replica `json:",omitempty"`

@@ -41,9 +41,9 @@ type Step struct {
 	Freezes bool
 	// Reservation is for the frozen directory to store.
 	Reservation generation.Reservation `json:",omitzero"`
-	// OmitsGroups asks only for the Report's Node and State.
-	OmitsGroups bool `json:",omitzero"`
-	// Plan, unless nil, is for the node to apply. The Report is then unused.
+	// OmitsGroups asks only for the Report's Node and State, and with OmitsPlan not for the State's Plan.
+	OmitsGroups, OmitsPlan bool `json:",omitzero"`
+	// Plan, unless nil, is for the node to apply. The Report then has only Node.
 	Plan *Plan `json:",omitempty"`
 }
 

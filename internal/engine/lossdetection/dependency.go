@@ -26,7 +26,7 @@ func (t *Tracker) recordDependency(group ident.GroupID, m Mark) {
 	}
 	t.dependencies = container.Extend(t.dependencies, int(group)+1)
 	held := &t.dependencies[group]
-	if held.isSameLeadership(m) {
+	if held.IsSameLeadership(m) {
 		held.EntryCount = max(held.EntryCount, m.EntryCount)
 		return
 	}

@@ -99,11 +99,11 @@ func (t *Tracker) addEvidence(group ident.GroupID, evidence Evidence) {
 	if evidence.Mark == (Mark{}) || held.implies(evidence.Mark) {
 		return
 	}
-	if held.Mark == (Mark{}) || held.isSameLeadership(evidence.Mark) {
+	if held.Mark == (Mark{}) || held.IsSameLeadership(evidence.Mark) {
 		held.Evidence, t.isDirty = Evidence{Mark: evidence.Mark, ReceivedAt: max(held.ReceivedAt, evidence.ReceivedAt)}, true
 		return
 	}
-	switch index := slices.IndexFunc(held.pending, func(e Evidence) bool { return e.isSameLeadership(evidence.Mark) }); {
+	switch index := slices.IndexFunc(held.pending, func(e Evidence) bool { return e.IsSameLeadership(evidence.Mark) }); {
 	case index < 0:
 		held.pending = append(held.pending, evidence)
 		slices.SortStableFunc(held.pending, func(left, right Evidence) int { return CompareMarks(left.Mark, right.Mark) })
@@ -140,7 +140,7 @@ func (t *Tracker) handleMark(leader ident.NodeID, group ident.GroupID, current M
 	t.recordMarkReceipt(group)
 	t.sendPendingEvidence(leader, group, current.Nonce)
 	held := t.getEvidence(group)
-	if !held.isSameLeadership(current) {
+	if !held.IsSameLeadership(current) {
 		t.sendEvidence(leader, group, current.Nonce, held.Evidence)
 		return
 	}
@@ -176,7 +176,7 @@ func (t *Tracker) handleReplacement(group ident.GroupID, checked, current Mark) 
 		t.addEvidence(group, Evidence{Mark: current, ReceivedAt: t.getWallSeconds()})
 	}
 	if g := t.findGuard(group); g != nil && g.needsHistoryCheck() {
-		g.isHistoryContained = g.history.getLastMark() == checked && t.getEvidence(group).isSameLeadership(current)
+		g.isHistoryContained = g.history.getLastMark() == checked && t.getEvidence(group).IsSameLeadership(current)
 	}
 	term := t.host.GetDivergentTerm(group)
 	if term != 0 && term == current.Term && t.findGuard(group).history.getLastMark() == checked {

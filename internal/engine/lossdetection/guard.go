@@ -251,7 +251,7 @@ func (g *Guard) getPublishedMark() Mark {
 // deposed or the group has lost entries, and only a commit tells which.
 func (g *Guard) checkEvidence(witness ident.NodeID, evidence Evidence) bool {
 	// A follower may apply an entry before its leader.
-	isOwnLeadership := evidence.isSameLeadership(Mark{Term: g.term, Nonce: g.nonce}) && g.state == stateServing
+	isOwnLeadership := evidence.IsSameLeadership(Mark{Term: g.term, Nonce: g.nonce}) && g.state == stateServing
 	if isOwnLeadership || evidence.Term < g.tracker.host.GetDescriptor(g.group).MinTerm || g.history.countMissing(evidence.Mark) == 0 {
 		return true
 	}

@@ -56,13 +56,14 @@ type Mark struct {
 	EntryCount uint64
 }
 
-func (m Mark) isSameLeadership(other Mark) bool {
+// IsSameLeadership reports whether one leader has published both marks.
+func (m Mark) IsSameLeadership(other Mark) bool {
 	return m.Term == other.Term && m.Nonce == other.Nonce
 }
 
 // implies reports that every log that has m also has other.
 func (m Mark) implies(other Mark) bool {
-	return m.isSameLeadership(other) && m.EntryCount >= other.EntryCount
+	return m.IsSameLeadership(other) && m.EntryCount >= other.EntryCount
 }
 
 func (m Mark) isAfter(other Mark) bool { return CompareMarks(m, other) > 0 }
@@ -147,7 +148,7 @@ func (h *history) countMissing(m Mark) uint64 {
 	if m == (Mark{}) || m.Term < h.minTerm {
 		return 0
 	}
-	index := slices.IndexFunc(h.leaderships, m.isSameLeadership)
+	index := slices.IndexFunc(h.leaderships, m.IsSameLeadership)
 	if index < 0 {
 		return m.EntryCount + 1
 	}

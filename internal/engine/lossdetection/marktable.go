@@ -130,7 +130,7 @@ func (e *markEncoder) encodeChanges(w *wire.Writer, current []Mark, ownGroup ide
 	}
 	e.marks = container.Extend(e.marks, len(current))
 	for index, mark := range current {
-		if group := ident.GroupID(index); group != ownGroup && !e.marks[index].isSameLeadership(mark) {
+		if group := ident.GroupID(index); group != ownGroup && !e.marks[index].IsSameLeadership(mark) {
 			e.marks[index], e.wholeMarks = mark, append(e.wholeMarks, groupMark{group: group, Mark: mark})
 		}
 	}

@@ -15,7 +15,11 @@ const maxRecoveryStepDelay = 20 * time.Millisecond
 
 // Recover runs the recover command with this running node at --url. No simulated time passes.
 func (n *Node) Recover(request recovery.Request) (recovery.Result, error) {
-	return recovery.Run(n.GetEngine().GetTopology(), request, n.BroadcastRecoveryStep)
+	return recovery.Run(n.GetEngine().GetTopology(), request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+		answers := n.BroadcastRecoveryStep(nodes, step)
+		recovery.MergeReports(answers)
+		return answers
+	})
 }
 
 // NewAcceptingRequest previews the recovery without lost at this running node, and returns a request that accepts it.
@@ -68,6 +72,7 @@ func (n *Node) BroadcastWithFaults(nodes []ident.NodeID, step recovery.Step) (an
 		})
 		c.RunFor(0)
 	}
+	recovery.MergeReports(answers)
 	// No event runs after a failure.
 	return append(answers, slices.Repeat([]recovery.Answer{{Err: c.GetFailure()}}, len(nodes)-len(answers))...)
 }
