@@ -78,6 +78,7 @@ func (c *cluster) startNodes(count int) (indexes []int) {
 		registry := &fencetx.Registry{}
 		freight.Register(registry)
 		incrementProcedure.Register(registry, incrementCounter)
+		chargeProcedure.Register(registry, chargeFee)
 		started, err := node.Start(c.ctx, member.ConfigPath, fencetx.Application{Registry: registry})
 		requireNoError(c.t, err)
 		c.nodes, indexes = append(c.nodes, started), append(indexes, index)
