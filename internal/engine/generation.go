@@ -73,6 +73,9 @@ func (e *Engine) joinGeneration(cluster instance.ID) error {
 	if err == nil {
 		e.generation = id
 		e.links.SetGeneration(id)
+		if id.Counter > 0 {
+			e.progress.HandleJoin()
+		}
 	}
 	return err
 }

@@ -23,5 +23,6 @@ func (e *Engine) initProgress(config *Config, state generation.State, plan *reco
 		PrecedesGroup:       config.PrecedesGroup,
 		GenerationNonce:     state.Generation.Nonce,
 		LostNodes:           plan.Lost,
+		LacksPlan:           state.Generation.Counter > 0 && len(state.Plan) == 0,
 	})
 }

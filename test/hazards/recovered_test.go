@@ -208,6 +208,40 @@ func TestReturnedNodeIsNotAwaited(t *testing.T) {
 	s.requireLossReported(shardX)
 }
 
+// recoverAndReplaceMembers gives up Q, and then gives each voter of the shard an empty disk, which lacks the plan.
+func (s *scenario) recoverAndReplaceMembers() {
+	s.t.Helper()
+	s.crashNode(nodeQ)
+	s.recoverAt(nodeA)
+	s.commitWriter(x)
+	for _, member := range lossMembers {
+		s.wipeDisks(member)
+		s.runFor(progressTimeout)
+	}
+}
+
+func TestLaterNodeAwaitsLostNode(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAndReplaceMembers()
+	s.restartNodes(lossMembers...)
+	if !s.runUntil(progressTimeout, func() bool { return slices.ContainsFunc(lossMembers, s.isServing) }) {
+		t.Fatal("the shard waits for Q, which the recovery has given up")
+	}
+}
+
+// As in TestReturnedNodeIsNotAwaited, but the voters learn from the witnesses that Q was lost.
+func TestLaterNodeOmitsReturnedNode(t *testing.T) {
+	s := newLossScenario(t)
+	s.recoverAndReplaceMembers()
+	s.wipeDisks(nodeQ)
+	s.runFor(progressTimeout)
+	s.crashNode(nodeQ)
+	s.restartNodes(lossMembers...)
+	if s.runUntil(progressTimeout, func() bool { return slices.ContainsFunc(lossMembers, s.isServing) }) {
+		t.Fatal("the shard serves without the evidence of Q, which has joined the generation")
+	}
+}
+
 // X and Y commit without Z. X is lost, and Y may return to an old disk, which no report can show.
 func TestPlanTrustsRestartedVoter(t *testing.T) {
 	for name, expected := range map[string][]ident.NodeID{"restart": {nodeY}, "no restart": nil} {

@@ -11,9 +11,12 @@ import (
 // A node that a forced recovery has declared lost has no evidence of the new generation, so no leader waits for it. That
 // ends when it joins the generation. Each node stores the returns that it knows of, and names them before it answers a
 // leader's query, because the leader's disk may be old.
+//
+// A node that has joined the generation later lacks the plan, and asks for its lost nodes with its first queries. It then
+// knows as much as a node with the plan and an old disk, and asks every witness again.
 
 func (t *Tracker) isLost(node ident.NodeID) bool {
-	return slices.Contains(t.config.LostNodes, node) && !slices.Contains(t.returnedNodes, node)
+	return slices.Contains(t.lostNodes, node) && !slices.Contains(t.returnedNodes, node)
 }
 
 // isExcludedWitness reports a node that no leader on this node asks for evidence.
@@ -21,11 +24,36 @@ func (t *Tracker) isExcludedWitness(node ident.NodeID) bool {
 	return node == t.config.Self || t.isLost(node)
 }
 
-func (t *Tracker) recordReturn(node ident.NodeID) {
-	if !t.isLost(node) {
+// HandleJoin reports that the node's empty directory has joined a generation that a forced recovery has started.
+func (t *Tracker) HandleJoin() { t.lacksPlan = true }
+
+func (t *Tracker) sendLostNodes(to ident.NodeID, group ident.GroupID) {
+	if !t.lacksPlan {
+		topology.PutNodes(t.beginMessage(to, messageLostNodes, group), t.lostNodes)
+	}
+}
+
+func (t *Tracker) handleLostNodes(nodes []ident.NodeID) {
+	if !t.lacksPlan {
 		return
 	}
-	t.returnedNodes, t.isDirty = append(t.returnedNodes, node), true
+	t.lostNodes, t.lacksPlan = nodes, false
+	for node, p := range t.peers {
+		if p.incarnation != 0 || ident.NodeID(node) == t.config.Self {
+			t.recordReturn(ident.NodeID(node))
+		}
+	}
+	t.restartQueries()
+}
+
+func (t *Tracker) recordReturn(node ident.NodeID) {
+	if t.isLost(node) {
+		t.returnedNodes, t.isDirty = append(t.returnedNodes, node), true
+		t.restartQueries()
+	}
+}
+
+func (t *Tracker) restartQueries() {
 	for _, g := range t.guards {
 		if g.state == stateWaiting && g.witnessCount > 0 {
 			g.resetWitnesses()

@@ -36,6 +36,9 @@ const (
 	messageFounder
 	// messageForeignNode is a foreignNode. It concerns all groups.
 	messageForeignNode
+	// messageLostQuery has no fields. It asks for a messageLostNodes, which has the lost nodes of the generation's plan.
+	messageLostQuery
+	messageLostNodes
 )
 
 // maxUnsentBytes bounds the messages that wait for one peer's next frame.
@@ -68,6 +71,9 @@ func (t *Tracker) sendMark(to ident.NodeID, group ident.GroupID, current Mark) {
 }
 
 func (t *Tracker) sendQuery(to ident.NodeID, group ident.GroupID, nonce uint32) {
+	if t.lacksPlan {
+		t.beginMessage(to, messageLostQuery, group)
+	}
 	t.beginMessage(to, messageQuery, group).PutUint32(nonce)
 }
 
@@ -165,6 +171,7 @@ type message struct {
 	current     Mark
 	returned    ident.NodeID
 	absentNodes []ident.NodeID
+	lostNodes   []ident.NodeID
 	voter       ident.NodeID
 	incarnation link.Incarnation
 	forwarded   forwardedMessage
@@ -188,6 +195,9 @@ func readMessage(r *wire.Reader, kind byte) (m message) {
 		m.voter, m.incarnation = ident.NodeID(r.GetUint32()), link.Incarnation(r.GetFixed())
 	case messageReturn:
 		m.returned = ident.NodeID(r.GetUint32())
+	case messageLostQuery:
+	case messageLostNodes:
+		m.lostNodes = topology.GetNodes(r)
 	case messageForeignNode:
 		m.foreign = readForeignNode(r)
 	case messageForwardedQuery, messageForwardedEvidence:
@@ -220,6 +230,10 @@ func (t *Tracker) handleMessage(from ident.NodeID, kind byte, m *message) {
 		t.mergeForeignNode(m.foreign)
 	case messageReturn:
 		t.recordReturn(m.returned)
+	case messageLostQuery:
+		t.sendLostNodes(from, m.group)
+	case messageLostNodes:
+		t.handleLostNodes(m.lostNodes)
 	case messageQuery:
 		t.sendReturns(from, m.group)
 		if g := t.findGuard(m.group); g != nil {

@@ -37,6 +37,8 @@ type Config struct {
 	// GenerationNonce identifies the node's generation, whose plan has declared LostNodes lost.
 	GenerationNonce uint64
 	LostNodes       []ident.NodeID
+	// LacksPlan reports that the node has joined that generation later, so LostNodes is unknown.
+	LacksPlan bool
 }
 
 // Tracker has the guards of a node's replicas, and the node's evidence of all groups. It is not safe for concurrent use.
@@ -52,8 +54,9 @@ type Tracker struct {
 	tickCount int
 	// createdGroups has the groups that were created in this process, until their first replica starts.
 	createdGroups []ident.GroupID
-	// returnedNodes has those of Config.LostNodes that are known to have joined the generation.
-	returnedNodes []ident.NodeID
+	// lostNodes has those of the generation's plan, unless lacksPlan. returnedNodes are known to have joined since.
+	lostNodes, returnedNodes []ident.NodeID
+	lacksPlan                bool
 	// absentNodes has the nodes that get no marks (absence.go).
 	absentNodes []ident.NodeID
 	// hasAddedNode reports an addition since the last search for absent nodes.
@@ -82,7 +85,7 @@ type peer struct {
 
 // NewTracker returns a Tracker without guards. Attach must precede the first Host.Advance and the first frame.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{config: config, startedAt: config.Clock.GetElapsed()}
+	t := &Tracker{config: config, startedAt: config.Clock.GetElapsed(), lostNodes: config.LostNodes, lacksPlan: config.LacksPlan}
 	t.forwardingQueues = map[ident.NodeID]*wire.Writer{}
 	t.SetTopology(config.Topology)
 	return t
