@@ -23,4 +23,4 @@ during one retention period, which only delays deletions.
 **What remains.** `eager` takes no step, because its clock must follow the wall clock. Two sides that recover without knowing of each other take equal steps. Timestamps start again after a restore,
 so a consumer that starts late with one of the replaced cluster is not refused.
 
-**Tests.** `TestSavedTimestampSkipsNewCommits`, `TestRecoveryStepExpiresChanges` and `TestFutureTimestampSkipsNewCommits`, each with a mutant.
+**Tests.** `TestSavedTimestampSkipsNewCommits`, `TestRecoveryStepExpiresChanges`, `TestRecoveryStepForgetsOutcome` and `TestFutureTimestampSkipsNewCommits`, each with a mutant.

@@ -45,6 +45,14 @@ func TestClockStepDeletesFeed(t *testing.T) {
 	}
 }
 
+func TestRecoveryStepForgetsOutcome(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	handle := s.openHold()
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+	s.recoverFromOldDisks(stepTimeout)
+	s.requireOutcome(nodeP, protocol.Request{Kind: protocol.RequestGetOutcome, Handle: handle}, protocol.OutcomeCommitted, 0)
+}
+
 func TestClockStepForgetsOutcome(t *testing.T) {
 	s := newEagerScenario(t)
 	handle := s.openHold()
