@@ -3,7 +3,7 @@ package generation
 // Reservation is the counter of a plan that other nodes may have stored. A node that has failed with such a plan must
 // not stop the others when it returns, so they serve only in that generation or above it.
 type Reservation struct {
-	Counter uint64 `json:"counter"`
+	Counter uint64 `json:"plan_counter"`
 	// Participants is a digest of the plan's nodes. Only a command that reaches the same nodes can see any plan with Counter.
 	Participants uint64 `json:"participants,string"`
 }

@@ -67,7 +67,10 @@ type Result struct {
 
 // Run carries out request. It changes nothing unless request allows the plan.
 func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Result, error) {
-	c := command{layout: layout, request: request, broadcast: broadcast}
+	return (&command{layout: layout, request: request, broadcast: broadcast}).runAttempt()
+}
+
+func (c *command) runAttempt() (Result, error) {
 	reports, lostReports, err := c.inspectNodes()
 	if err != nil {
 		return Result{}, err
@@ -83,14 +86,14 @@ func Run(layout *topology.Topology, request Request, broadcast Broadcast) (Resul
 		}
 		return c.startGeneration(reports)
 	}
-	if !request.allowsPlan(applied) {
+	if !c.request.allowsPlan(applied) {
 		return Result{Plan: applied}, nil
 	}
 	if _, err := c.runStep(pending, Step{Plan: applied}); err != nil {
 		return Result{}, err
 	}
 	// More nodes may have been lost since that plan.
-	result, err := Run(layout, request, broadcast)
+	result, err := c.runAttempt()
 	if err == nil && result.Plan == nil {
 		result = Result{Plan: applied, IsApplied: true}
 	}
@@ -113,6 +116,8 @@ type command struct {
 	layout    *topology.Topology
 	request   Request
 	broadcast Broadcast
+	// restartCount counts the calls of restartCommand.
+	restartCount int
 }
 
 // inspectNodes returns the reports of the members that are not lost, and those of the lost ones that answer.
@@ -188,10 +193,15 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 }
 
 // restartCommand follows a freeze whose reports allow no plan, although the preview had one. An overlapping command has
-// then reserved a counter, or applied its plan to only some nodes, and a new Run completes that. After any other cause,
+// then reserved a counter, or applied its plan to only some nodes, and a new attempt completes that. After any other cause,
 // its preview fails.
 func (c *command) restartCommand() (Result, error) {
-	result, err := Run(c.layout, c.request, c.broadcast)
+	// Two commands with different nodes could otherwise outbid each other until their timeouts.
+	const maxRestartCount = 3
+	if c.restartCount++; c.restartCount > maxRestartCount {
+		return Result{}, fmt.Errorf("%w: another recover command keeps changing the nodes; let it end first", ErrInterrupted)
+	}
+	result, err := c.runAttempt()
 	if err != nil && !errors.Is(err, ErrInterrupted) {
 		err = fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}

@@ -408,6 +408,20 @@ func TestOverlappingCommandTakesCounter(t *testing.T) {
 	}
 }
 
+func TestRunEndsBesidePersistentRival(t *testing.T) {
+	c := newLostVoterCluster(t)
+	c.beforeStep = func(node ident.NodeID, step Step) error {
+		if step.Freezes && node == 5 {
+			rival := generation.Reservation{Counter: step.Reservation.Counter + 1}
+			return errors.Join(c.lifecycles[5].Freeze(), c.lifecycles[5].Reserve(rival))
+		}
+		return nil
+	}
+	if _, err := c.runCommand(Request{Lost: nodeList{1}, AllowsApply: true}); !errors.Is(err, ErrInterrupted) {
+		t.Fatalf("the error is %v, expected ErrInterrupted", err)
+	}
+}
+
 // Only node b stores the plan of a repeated command. It must not permit the discard of the serving nodes.
 func TestUnfinishedPlanPermitsDiscard(t *testing.T) {
 	for name, test := range map[string]struct {
