@@ -331,12 +331,15 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An index build has an unstated byte limit](bug-98-index-build-byte-limit.md)
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
 - [After `add-coordinator`, `add-node` and `init` refused the unchanged topology file](bug-added-coordinator-blocks-add-node.md)
+- [An incomplete intent on an assumed disk lay in no gap](bug-assumed-disk-hides-incomplete-intent.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
+- [A destination refused the backups of a side with the same counter](bug-equal-counter-refuses-backups.md)
 - [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
 - [A gap ended below the commits that it had lost](bug-gap-ends-below-lost-commits.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
+- [A node that joined after a recovery waited for a lost node](bug-later-node-awaits-lost-node.md)
 - [A restarted node seemed to use 5.5 cores](bug-load-after-injected-crash.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
@@ -469,6 +472,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
 - [A recovery from a damaged log deleted the intact entries after the damage](bug-salvage-drops-later-entries.md)
 - [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)
+- [A saved timestamp skipped the commits after a forced recovery](bug-saved-timestamp-skips-new-commits.md)
 - [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A repeated restore omitted the records of a shard that had split](bug-split-of-a-reopened-shard.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)
