@@ -80,12 +80,15 @@ func (c berthClaim) needsLongRunningCall(tx *fencetx.Tx) bool {
 
 // spansShards reports whether a choice or the fallback record of c has another shard than the first choice.
 func (c berthClaim) spansShards(tx *fencetx.Tx) bool {
+	fallbackKey := getFallbackKey(c.bookingID, c.requestIndex, c.choices)
+	return slices.ContainsFunc(c.choices, func(choice BerthWindow) bool { return !isAtSameShard(tx, fallbackKey, GetWindowKey(choice)) })
+}
+
+func isAtSameShard(tx *fencetx.Tx, left, right fencetx.Key) bool {
 	// The access of a key reports the error of its Locate.
-	fallbackShard, _ := tx.Locate(getFallbackKey(c.bookingID, c.requestIndex, c.choices))
-	return slices.ContainsFunc(c.choices, func(choice BerthWindow) bool {
-		shard, _ := tx.Locate(GetWindowKey(choice))
-		return shard != fallbackShard
-	})
+	leftShard, _ := tx.Locate(left)
+	rightShard, _ := tx.Locate(right)
+	return leftShard == rightShard
 }
 
 // mayBeLongRunningRefusal reports whether err has the code with which a caller that is not long-running is refused a
@@ -165,21 +168,37 @@ func claimWindow(ctx context.Context, tx *fencetx.Tx, claim berthClaim) (outcome
 		if index == 0 && !claim.isOverlapping || slices.Contains(claim.choices[:index], choice) {
 			continue
 		}
-		// The booking record is written in parallel with this call, so the fallback record says which choice was
-		// taken. Written first, it shares the log entry that a call to another shard waits for anyway.
-		if index > 0 {
-			fallbackKey := getFallbackKey(claim.bookingID, claim.requestIndex, claim.choices)
-			if err := tx.Put(ctx, fallbackKey, []byte{byte(index)}); err != nil {
-				return outcome{}, err
-			}
-		}
-		insertion, err := tx.Insert(ctx, GetWindowKey(choice), []byte(claim.bookingID), getLockOptions(claim.skipLocked, false)...)
-		status, err := classifyInsertion(insertion, err, claim.bookingID)
+		status, err := claim.insertChoice(ctx, tx, index)
 		if status == outcomeDone || status == outcomeExists && !claim.isOverlapping {
 			return outcome{status: status, number: int64(index)}, err
 		}
 	}
 	return outcome{status: outcomeRefused}, nil
+}
+
+// insertChoice inserts the window at index. The booking record is written in parallel with the claim, so a fallback record
+// says which choice was taken.
+func (c berthClaim) insertChoice(ctx context.Context, tx *fencetx.Tx, index int) (outcomeStatus, error) {
+	fallbackKey := getFallbackKey(c.bookingID, c.requestIndex, c.choices)
+	putFallback := func(ctx context.Context, tx *fencetx.Tx) error { return tx.Put(ctx, fallbackKey, []byte{byte(index)}) }
+	var write *fencetx.Future[struct{}]
+	switch {
+	case index == 0:
+	case isAtSameShard(tx, fallbackKey, GetWindowKey(c.choices[0])):
+		// Written first, it is replicated while an insert at another shard runs.
+		if err := putFallback(ctx, tx); err != nil {
+			return outcomeDone, err
+		}
+	default:
+		write = tx.StartChild(ctx, putFallback)
+	}
+	insertion, err := tx.Insert(ctx, GetWindowKey(c.choices[index]), []byte(c.bookingID), getLockOptions(c.skipLocked, false)...)
+	if write != nil {
+		if _, err := write.Wait(ctx); err != nil {
+			return outcomeDone, err
+		}
+	}
+	return classifyInsertion(insertion, err, c.bookingID)
 }
 
 // claimOverlapping serves, in order, the requests that share a window with an earlier one, and stores the index of
@@ -243,12 +262,18 @@ func appendReleases(operations []operation, booking *Booking) []operation {
 	return operations
 }
 
-// newReleaseOperation returns the release of a berth request, addressed to its first choice.
+// newReleaseOperation returns the release of a berth request. It is addressed to the fallback record, if there can be one,
+// so that only the delete of the window may need another shard.
 func newReleaseOperation(booking *Booking, requestIndex int) operation {
 	claim := newBerthClaim(booking, requestIndex)
 	data, _ := claim.AppendBinary(make([]byte, 0, 128))
-	return operation{kind: operationRelease, entryIndex: int32(requestIndex), key: GetWindowKey(claim.choices[0]), data: string(data),
-		mayAccessOtherShards: len(claim.choices) > 1}
+	release := operation{kind: operationRelease, entryIndex: int32(requestIndex), data: string(data), mayAccessOtherShards: len(claim.choices) > 1}
+	if release.mayAccessOtherShards {
+		release.key = getFallbackKey(claim.bookingID, requestIndex, claim.choices)
+	} else {
+		release.key = GetWindowKey(claim.choices[0])
+	}
+	return release
 }
 
 // releaseWindow touches no choice but the one that was taken, because a hold may have locked the others.
@@ -260,10 +285,10 @@ func releaseWindow(ctx context.Context, tx *fencetx.Tx, op *operation) (choiceIn
 	if len(claim.choices) == 1 {
 		return 0, tx.Delete(ctx, op.key)
 	}
-	fallbackKey := getFallbackKey(claim.bookingID, claim.requestIndex, claim.choices)
+	fallbackKey := op.key
 	fallback, err := tx.Get(ctx, fallbackKey, fencetx.ForUpdate())
 	if errors.Is(err, fencetx.ErrNotFound) {
-		return 0, tx.Delete(ctx, op.key)
+		return 0, tx.Delete(ctx, GetWindowKey(claim.choices[0]))
 	} else if err != nil {
 		return 0, err
 	}
