@@ -134,6 +134,11 @@ type Request struct {
 
 // SnapshotReads describes the view of one run of a snapshot transaction.
 type SnapshotReads struct {
+	// MaxAge is how far Timestamp may be below the clock at the start of the run.
+	MaxAge time.Duration
+	// IsSuperseded reports that the run is cancelled in favor of a later one, and so counts as no abort.
+	IsSuperseded bool
+
 	Timestamp clock.Timestamp
 	// Writers has the coordinators that may have a commit above Timestamp on a record in the view.
 	Writers ident.GroupSet

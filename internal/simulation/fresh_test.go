@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -87,6 +88,63 @@ func TestSnapshotsOfHotRecordsRunOnce(t *testing.T) {
 	if repeats := s.countRepeats(1) - warmupRepeats; warmupRepeats == 0 || repeats > 1 {
 		t.Errorf("%d of the first %d snapshots and %d of the next %d were repeated, expected some and then at most 1",
 			warmupRepeats, warmupCount, repeats, snapshotCount)
+	}
+	s.RunFor(3 * time.Second)
+}
+
+// submitSlowSnapshot reads x at site 5 and then sleeps for duration. runStarts has the clock of node 1 at the start of each run.
+func (s *scenario) submitSlowSnapshot(value *int64, duration time.Duration, runStarts *[]clock.Timestamp) *harness.Call {
+	return s.submitSnapshot(1, func(a *activity.Activity) error {
+		*runStarts = append(*runStarts, s.GetNode(1).GetEngine().GetStatus().Now)
+		read, err := s.readCounter(a, 5, "x")
+		if err == nil {
+			*value = read
+			s.Sleep(duration)
+		}
+		return err
+	})
+}
+
+func TestRepeatReadsAtTheClock(t *testing.T) {
+	t.Parallel()
+	const runDuration = 200 * time.Millisecond
+	s := startScenario(t, protocol.NewSettings())
+	s.delayDistantLinks(30 * time.Millisecond)
+	s.startIncrements(5, 2*time.Second, 4)
+	s.RunFor(time.Second)
+	var runStarts []clock.Timestamp
+	response := s.waitForResponse(s.submitSlowSnapshot(new(int64), runDuration, &runStarts))
+	if response.Err != nil || len(runStarts) != 2 || runStarts[1].Sub(response.Timestamp) < runDuration/4 {
+		t.Errorf("the snapshot has timestamp %d and error %v after runs at %d, expected a second run well above that timestamp",
+			response.Timestamp, response.Err, runStarts)
+	}
+	s.RunFor(3 * time.Second)
+}
+
+// All coordinators write x, and their answers suddenly come later than the margin predicts.
+func TestStaleRunDelaysItsRepeat(t *testing.T) {
+	t.Parallel()
+	const warmupCount, runDuration = 200, 500 * time.Millisecond
+	s := startScenario(t, protocol.NewSettings())
+	s.delayDistantLinks(30 * time.Millisecond)
+	acknowledged := s.startIncrements(5, 3*time.Second, 1, 2, 3, 4, 5, 6, 7)
+	for range warmupCount {
+		s.submitSnapshot(1, s.newReader(new(int64), 5))
+		s.RunFor(5 * time.Millisecond)
+	}
+	s.RunFor(500 * time.Millisecond)
+	s.delayDistantLinks(90 * time.Millisecond)
+	var value int64
+	var runStarts []clock.Timestamp
+	minimum := *acknowledged
+	if response := s.waitForResponse(s.submitSlowSnapshot(&value, runDuration, &runStarts)); response.Err != nil || value < minimum {
+		t.Fatalf("the snapshot has x=%d and error %v, expected at least %d", value, response.Err, minimum)
+	}
+	if len(runStarts) != 2 || runStarts[1].Sub(runStarts[0]) >= runDuration {
+		t.Errorf("the runs started at %d, expected two within %s", runStarts, runDuration)
+	}
+	if counters := s.GetNode(1).GetEngine().GetStatus().Counters; counters.Aborts+counters.AbortsByCode[txerror.Canceled] > 0 {
+		t.Errorf("the node counts %d aborts, and by code %d, expected none", counters.Aborts, counters.AbortsByCode)
 	}
 	s.RunFor(3 * time.Second)
 }

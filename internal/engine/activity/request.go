@@ -149,6 +149,8 @@ func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration
 	timestamp := r.env.Clock.GetNow()
 	if request.Reads == nil {
 		timestamp = timestamp.Add(-min(request.MaxStaleness, shard.MaxStaleness))
+	} else {
+		timestamp = timestamp.Add(-request.Reads.MaxAge)
 	}
 	timestamp = max(timestamp, request.MinTimestamp)
 	copyView := r.openCopyView(request)
@@ -159,7 +161,7 @@ func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration
 	t.copyView = copyView
 	if reads := request.Reads; reads != nil {
 		t.flags |= protocol.CallFresh
-		t.writers, reads.Timestamp = &reads.Writers, timestamp
+		t.reads, reads.Timestamp = reads, timestamp
 	}
 	t.top.client = r.callers.getOrCreateCaller(request.Principal)
 	t.countTransaction(request)

@@ -10,7 +10,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -73,8 +72,8 @@ type root struct {
 	firstAttempt *orderedAttempt
 	// final is nil unless the body has called SetFinalAnswer.
 	final *FinalAnswer
-	// writers is nil except in a fresh snapshot.
-	writers *ident.GroupSet
+	// reads is nil except in a fresh snapshot.
+	reads *protocol.SnapshotReads
 	// copyView is nil except in a snapshot that may read the copies of replicated counters.
 	copyView *countercopy.View
 	// lender is nil unless the lock of that probe protects a failure in the root's view. borrowerCount counts the roots
@@ -136,7 +135,9 @@ func (t *root) Cancel() { t.fenceTree(appendWait(protocol.ErrRequestCanceled, t.
 func (t *root) GetFailures() []nesting.Fact { return t.knowledge.GetFailures() }
 
 func (t *root) sendResponse(response protocol.Response) {
-	if !t.isPoll {
+	if t.isSuperseded() {
+		t.top.endSpan(response.Err)
+	} else if !t.isPoll {
 		t.observeOutcome(&response)
 	}
 	response.Age = t.age
@@ -154,7 +155,7 @@ func (t *root) beginAbort() {
 	}
 	env := t.runtime.env
 	t.state, t.timestamp = rootAborting, env.Clock.GetNow()
-	if !t.isPoll {
+	if !t.isPoll && !t.isSuperseded() {
 		env.Counters.Aborts++
 	}
 	t.leaveCohorts()

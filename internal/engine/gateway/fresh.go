@@ -18,6 +18,10 @@ import (
 // includes the last versions of a dead coordinator, so that the shards no longer name it.
 const answerTimeout = 500 * time.Millisecond
 
+// maxRepeatAge is how far below the clock a repeat may read. The shards have usually got the outcomes up to such a
+// timestamp, so its calls do not wait. It is within the versions that they keep for stale snapshots.
+const maxRepeatAge = 100 * time.Millisecond
+
 // freshSnapshot is a snapshot request that reflects every commit which was acknowledged before it (rule N1).
 //
 // Invariant: the client receives a result only if each coordinator that the shards named for it has answered,
@@ -37,6 +41,8 @@ type freshSnapshot struct {
 	runCount        int
 	ticket          activity.Ticket
 	isCanceled      bool
+	// runningLink is in round.running while an answer may supersede the first run.
+	runningLink container.Link[*freshSnapshot]
 
 	// The other fields are used between two runs.
 	response    protocol.Response
@@ -55,6 +61,9 @@ func (g *Gateway) executeSnapshot(request *protocol.Request, done func(protocol.
 		arrivedAt: g.env.Clock.GetNow(), timeout: cmp.Or(request.Timeout, protocol.DefaultTimeout)}
 	if predicted := g.margins[request.Procedure]; predicted != nil {
 		s.margin = min(predicted.duration, g.env.Settings.Deadline/marginsPerDeadline)
+		if predicted.expectsWriter() {
+			s.round.addRunning(s)
+		}
 	}
 	s.request.Reads, s.request.MinTimestamp = &s.reads, s.arrivedAt.Add(s.margin)
 	s.startRun()
@@ -73,6 +82,11 @@ func isRefusal(err *txerror.Error) bool {
 }
 
 func (s *freshSnapshot) handleResponse(response protocol.Response) {
+	s.runningLink.Remove()
+	if s.reads.IsSuperseded && !s.isCanceled {
+		s.scheduleRepeat()
+		return
+	}
 	if isRefusal(response.Err) {
 		s.finishRequest(response)
 		return
@@ -88,6 +102,9 @@ func (s *freshSnapshot) validateResponse() {
 	isStale := floor > s.reads.Timestamp
 	if s.runCount == 1 && (isStale || missing == nil) {
 		s.updateMargin(floor)
+		if predicted := g.margins[s.request.Procedure]; predicted != nil {
+			predicted.observeWriters(s.reads.Writers.GetCount(), s.round.answerCount)
+		}
 	}
 	switch {
 	case !isStale && missing == nil:
@@ -97,9 +114,7 @@ func (s *freshSnapshot) validateResponse() {
 	case s.isCanceled:
 		s.finishRequest(protocol.Response{Err: protocol.ErrRequestCanceled})
 	case isStale:
-		s.timer.Stop()
-		g.waiting.PushBack(&s.waitingLink, s)
-		g.repeats.PushBack(&s.queueLink, s)
+		s.scheduleRepeat()
 	default:
 		if !s.waitingLink.IsLinked() {
 			g.waiting.PushBack(&s.waitingLink, s)
@@ -108,6 +123,24 @@ func (s *freshSnapshot) validateResponse() {
 		s.missing = missing
 		missing.waiting.PushBack(&s.queueLink, s)
 	}
+}
+
+func (s *freshSnapshot) scheduleRepeat() {
+	s.timer.Stop()
+	s.gateway.waiting.PushBack(&s.waitingLink, s)
+	s.gateway.repeats.PushBack(&s.queueLink, s)
+}
+
+// supersedeIfStale cancels a first run below lastCommit, the answer of a coordinator that its reads would probably name.
+// The repeat then need not wait for its result. A run that waits for admission has no timestamp yet.
+func (s *freshSnapshot) supersedeIfStale(lastCommit clock.Timestamp) {
+	if s.reads.Timestamp == 0 || s.reads.Timestamp >= lastCommit {
+		return
+	}
+	s.runningLink.Remove()
+	s.updateMargin(lastCommit)
+	s.reads.IsSuperseded = true
+	s.ticket.Cancel()
 }
 
 func (s *freshSnapshot) updateMargin(floor clock.Timestamp) {
@@ -132,7 +165,7 @@ func (s *freshSnapshot) getRemainingTime() time.Duration {
 func (s *freshSnapshot) HandleTimer() {
 	env := s.gateway.env
 	if s.runCount == 1 || env.Clock.GetNow().Sub(s.arrivedAt) < env.Settings.Deadline {
-		s.repeatRun()
+		s.repeatRun(0)
 		return
 	}
 	s.finishRequest(protocol.Response{Err: txerror.New(txerror.Unavailable,
@@ -140,9 +173,16 @@ func (s *freshSnapshot) HandleTimer() {
 		env.Topology.GetGroup(s.missing.coordinator).Name, env.Topology.GetNode(env.Self).Name)})
 }
 
-// repeatRun runs the procedure at the clock's reading, which has merged every answer so far.
-func (s *freshSnapshot) repeatRun() {
+// repeatRun runs the procedure at a timestamp that covers every answer so far, and is at most maxAge below the clock.
+func (s *freshSnapshot) repeatRun(maxAge time.Duration) {
 	s.stopWaiting()
+	floor := s.round.highestCommit
+	if s.reads.IsSuperseded {
+		// More distant coordinators may still answer.
+		floor = floor.Add(s.margin / 2)
+	}
+	s.request.MinTimestamp = max(s.request.MinTimestamp, floor)
+	s.reads.MaxAge, s.reads.IsSuperseded = maxAge, false
 	s.request.Timeout = s.getRemainingTime()
 	if s.request.Timeout <= 0 {
 		s.finishRequest(protocol.Response{Err: txerror.New(txerror.Expired, "the snapshot reached its timeout %s", s.timeout)})
@@ -174,6 +214,7 @@ func (s *freshSnapshot) finishRequest(response protocol.Response) {
 // Cancel implements activity.Ticket.
 func (s *freshSnapshot) Cancel() {
 	s.isCanceled = true
+	s.runningLink.Remove()
 	switch {
 	case s.waitingLink.IsLinked():
 		s.finishRequest(protocol.Response{Err: protocol.ErrRequestCanceled})
@@ -198,7 +239,7 @@ func (g *Gateway) HandleLastCommit(answer *protocol.LastCommit) {
 // Advance repeats the snapshots that were stale, and sends the queries that are due.
 func (g *Gateway) Advance() {
 	for g.repeats.GetLength() > 0 {
-		g.repeats.GetFront().repeatRun()
+		g.repeats.GetFront().repeatRun(maxRepeatAge)
 	}
 	g.queries.sendDueQueries()
 	g.advanceFeed()

@@ -12,7 +12,9 @@ const (
 	// marginsPerDeadline leaves a snapshot most of a short deadline.
 	marginsPerDeadline = 6
 	// After each roundsPerDecay query rounds, a margin loses 1/decayDivisor of its excess over the highest one that they required.
-	roundsPerDecay, decayDivisor = 16, 16
+	roundsPerDecay, decayDivisor = 16, 2
+	// Each snapshot has a weight of 1/writerShareDivisor in margin.writerShare.
+	writerShareDivisor = 64
 )
 
 // margin predicts how far the floor of a procedure's next snapshot will be above the clock (rule N1).
@@ -23,6 +25,16 @@ type margin struct {
 	peak       time.Duration
 	roundCount int
 	lastRound  uint64
+	// writerShare is a moving average of the share of the answering coordinators that a snapshot names.
+	writerShare float32
+}
+
+// expectsWriter reports whether the next snapshot probably names any given coordinator.
+func (m *margin) expectsWriter() bool { return m.writerShare > 0.5 }
+
+func (m *margin) observeWriters(writerCount, answerCount int) {
+	share := float32(min(writerCount, answerCount)) / float32(max(answerCount, 1))
+	m.writerShare += (share - m.writerShare) / writerShareDivisor
 }
 
 // observeSnapshot accounts for a snapshot of round that had the margin used, and needed required, which may be negative.

@@ -27,6 +27,28 @@ type queryRound struct {
 	snapshotCount int
 	// lastCommits is indexed by coordinator. It has the first answer to this round or a later one, or 0.
 	lastCommits []clock.Timestamp
+	// answerCount counts those answers, and highestCommit is their maximum.
+	answerCount   int
+	highestCommit clock.Timestamp
+	// running has the snapshots whose first runs an answer may supersede. None has a timestamp below lowestTimestamp.
+	running         container.List[*freshSnapshot]
+	lowestTimestamp clock.Timestamp
+}
+
+func (r *queryRound) addRunning(s *freshSnapshot) {
+	r.running.PushBack(&s.runningLink, s)
+	r.lowestTimestamp = min(r.lowestTimestamp, s.arrivedAt.Add(s.margin))
+}
+
+func (r *queryRound) recordAnswer(answer *protocol.LastCommit, groupCount int) {
+	r.lastCommits = container.Extend(r.lastCommits, groupCount)
+	r.lastCommits[answer.Coordinator] = max(answer.Timestamp, 1)
+	r.answerCount, r.highestCommit = r.answerCount+1, max(r.highestCommit, answer.Timestamp)
+	if answer.Timestamp > r.lowestTimestamp {
+		for s := range r.running.Iterate() {
+			s.supersedeIfStale(answer.Timestamp)
+		}
+	}
 }
 
 func (r *queryRound) getLastCommit(coordinator ident.GroupID) clock.Timestamp {
@@ -70,7 +92,7 @@ func newCommitQueries(env *environment.Environment) *commitQueries {
 // joinRound returns the next round that will be sent. The caller passes it to leaveRound.
 func (q *commitQueries) joinRound() *queryRound {
 	if !q.hasUnsentRound() {
-		q.rounds.Push(&queryRound{number: q.sentRound + 1})
+		q.rounds.Push(&queryRound{number: q.sentRound + 1, lowestTimestamp: clock.Never})
 	}
 	round := q.getLastRound()
 	round.snapshotCount++
@@ -217,9 +239,7 @@ func (q *commitQueries) recordAnswer(answer *protocol.LastCommit) *queryTarget {
 		return nil
 	}
 	for number := firstUnanswered; number <= answer.Round; number++ {
-		round := *q.rounds.Get(int(number - firstNumber))
-		round.lastCommits = container.Extend(round.lastCommits, len(q.targets))
-		round.lastCommits[answer.Coordinator] = max(answer.Timestamp, 1)
+		(*q.rounds.Get(int(number - firstNumber))).recordAnswer(answer, len(q.targets))
 	}
 	target.answeredRound = answer.Round
 	q.postponeRequery(target)

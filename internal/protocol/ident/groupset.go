@@ -41,3 +41,11 @@ func (s GroupSet) Iterate() iter.Seq[GroupID] {
 		}
 	}
 }
+
+// GetCount returns the number of groups in s.
+func (s GroupSet) GetCount() (count int) {
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
