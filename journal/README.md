@@ -154,6 +154,7 @@ the choice.
 - [Slow machines, busy sites and cut links](slow-machines.md)
 - [The slowest request of a site's outage](slowest-request-of-an-outage.md)
 - [The cost of snapshot reads and decoding](snapshot-read-cost.md)
+- [Cheaper repeats, and a lower margin](snapshot-repeats.md)
 - [A minimum for the snapshot window](snapshot-window.md)
 - [Few coordinators, and paths that the source selects](source-selected-paths.md)
 - [Splitting a shard beside open holds](splits.md)

@@ -38,6 +38,9 @@ The change applies to every procedure that accesses another shard.
 **Rejections.** The insert of the last choice was required, so that the booking's waits at other shards would end early. But a procedure gets that failure only after the root has
 acknowledged it, and its reply then crosses the same distance again. Now such a booking waits for a scarce counter like any other.
 
+**Sites of several shards.** The fallback record usually has another shard than the window. A claim wrote it and then inserted the window, and a release went to the window's shard, read the record and then deleted.
+Now the claim does both in parallel, and the release goes to the record. In `loadbench -sites 6 -machines 4 -rate 1500`, the booking p99 fell from 149 to 142 ms, and a cancel's p50 and p99 from 173 and 258 to 160 and 240.
+
 ## Not built
 
 | option | why not |
