@@ -8,6 +8,7 @@ Start with the [survey of orphan elimination](orphan-elimination-survey.md).
 One entry for each design decision: the problem, every option that was tried with its numbers, the wrong guesses, and
 the choice.
 
+- [Shorter intervals on machines with headroom](adaptive-batching.md)
 - [Admission control](admission.md)
 - [One refusal for an unquoted digit group](ambiguous-quantities.md)
 - [An application's own procedures](application-procedures.md)

@@ -15,6 +15,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/headroom"
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
@@ -37,6 +38,9 @@ const (
 	// overlayInterval separates the frames to each overlay peer. A clock comparison uses those of the last second.
 	overlayInterval = 500 * time.Millisecond
 )
+
+// LoopIndex is the argument of Config.GetBusyTime for the loop.
+const LoopIndex = -1
 
 // Config configures an Engine.
 type Config struct {
@@ -63,7 +67,8 @@ type Config struct {
 	Disconnect func(peer ident.NodeID)
 	// GetQueuedBytes returns the size of the frames for peer that Send has not written yet. It may be nil.
 	GetQueuedBytes func(peer ident.NodeID) int
-	// GetBusyTime returns the total duration of the steps of the executor with the given index. It may be nil.
+	// GetBusyTime returns the total duration of the steps of the executor with the given index, or with LoopIndex that of
+	// the iterations. It may be nil.
 	GetBusyTime func(index int) time.Duration
 	// GetLoopBusyTime is GetBusyTime for the loop without the steps of executors. It is nil only if GetBusyTime is.
 	GetLoopBusyTime func() time.Duration
@@ -139,6 +144,9 @@ type Engine struct {
 	getLoopBusyTime func() time.Duration
 	readMachineLoad func() relay.MachineLoad
 	isSlow          atomic.Bool
+
+	headroom           headroom.Meter
+	hasSpareProcessors bool
 
 	// probeTimes has, for each peer that ProbePeers covers, the local time of its first call since the last frame.
 	probeTimes map[ident.NodeID]time.Duration

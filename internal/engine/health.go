@@ -58,6 +58,7 @@ func (e *Engine) monitorHealth() {
 	}
 	load.RootBusyTime, load.TotalBusyTime = e.measureRootBusyTime(), e.sumBusyTimes()
 	e.health.EndWindow(load)
+	e.updateHeadroom()
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
 		isIsolated := e.clock.GetElapsed()-e.links.GetLastHeard() > isolationHintDelay
@@ -120,6 +121,7 @@ func (e *Engine) isNodeSlow(node ident.NodeID) bool {
 func (e *Engine) IsSlow() bool { return e.isSlow.Load() }
 
 func (e *Engine) initHealth(config *Config) {
+	e.hasSpareProcessors = config.ProcessorCount > ident.MinExecutorCount+1
 	e.health = health.NewMonitor(health.Config{
 		Self:               config.Self,
 		Clock:              e.clock,
@@ -127,8 +129,8 @@ func (e *Engine) initHealth(config *Config) {
 		IterationInterval:  maxAdvanceInterval,
 		IsSendingCatchUp:   func() bool { return e.links.IsSendingCatchUp() },
 		IsDirect:           e.router.IsDirect,
-		HasSpareProcessors: config.ProcessorCount > ident.MinExecutorCount+1,
 		ProcessorCount:     config.ProcessorCount,
+		HasSpareProcessors: e.hasSpareProcessors,
 	})
 	e.health.SetTopology(config.Topology)
 	e.placement = placement.NewPlanner(config.Self, e.health)

@@ -38,6 +38,7 @@ func (e *Engine) isAtOwnSite(peer ident.NodeID) bool {
 }
 
 func (e *Engine) initLinks(config *Config, state generation.State) {
+	e.rounds.interval = e.settings.ProposalInterval
 	e.links = link.NewSet(link.Config{
 		Self:               config.Self,
 		Incarnation:        e.incarnation,
@@ -50,7 +51,8 @@ func (e *Engine) initLinks(config *Config, state generation.State) {
 		GetBundleDelay:     e.router.GetBundleDelay,
 		ExpediteFrame:      e.router.ExpediteFrame,
 		IsDirect:           e.router.IsDirect,
-		CommitInterval:     e.settings.ProposalInterval,
+		ScaleInterval:      e.scaleFrameInterval,
+		GetCommitInterval:  func() time.Duration { return e.rounds.interval },
 		BulkBytes:          e.settings.BulkMessageBytes,
 		GetBaseRoundTrip:   e.health.GetBaseRoundTrip,
 		Instance:           state.Instance,

@@ -108,8 +108,9 @@ type mailbox struct {
 	// nextRoundAt is that of proposalRounds.
 	nextRoundAt clock.Timestamp
 	// round numbers the proposal rounds. An executor proposes at most once in each.
-	round   uint64
-	offload health.Offload
+	round       uint64
+	offload     health.Offload
+	hasHeadroom bool
 
 	// The executor writes these fields.
 	outputFence fence
@@ -186,7 +187,7 @@ func (e *Engine) postInput(p *port) (backlog time.Duration) {
 	moveElements(&m.commits, &p.commits)
 	m.nextRoundAt = e.rounds.nextRoundAt
 	m.lastHeard, m.round = e.links.GetLastHeard(), e.rounds.number
-	m.offload = e.offload
+	m.offload, m.hasHeadroom = e.offload, e.health.HasHeadroom(e.self)
 	return now - m.postedAt
 }
 
@@ -226,6 +227,7 @@ func (e *Executor) takeInput() {
 	}
 	e.env.Links.SetLastHeard(m.lastHeard)
 	e.gateway.SetOffload(m.offload)
+	e.gateway.SetHasHeadroom(m.hasHeadroom)
 	m.mutex.Unlock()
 	e.mergeFence(&taken)
 }

@@ -13,6 +13,8 @@ import (
 type proposalRounds struct {
 	number    uint64
 	startedAt time.Duration
+	// interval is the mean time between rounds under load.
+	interval time.Duration
 	// nextRoundAt is a clock reading shortly before the next round, if the pacer sets that time, and otherwise a past one.
 	nextRoundAt clock.Timestamp
 	// isUsed reports that an executor has proposed since the round started, and so may wait for the next one.
@@ -32,7 +34,7 @@ func (e *Engine) getRoundDelay(limit time.Duration) time.Duration {
 		// With no entry in flight, the commit latency already limits the rate.
 		return 0
 	default:
-		return min(limit, r.pacer.GetDelay(e.clock.GetElapsed(), e.settings.ProposalInterval))
+		return min(limit, r.pacer.GetDelay(e.clock.GetElapsed(), r.interval))
 	}
 }
 
@@ -40,13 +42,14 @@ func (e *Engine) startDueRound() {
 	if e.getRoundDelay(maxAdvanceInterval) > 0 {
 		return
 	}
-	r, interval := &e.rounds, e.settings.ProposalInterval
+	r := &e.rounds
 	r.number, r.startedAt, r.isUsed = r.number+1, e.clock.GetElapsed(), false
-	isPaced := r.pacer.GetDelay(r.startedAt, interval) == 0
-	r.pacer.Record(r.startedAt, interval)
+	isPaced := r.pacer.GetDelay(r.startedAt, r.interval) == 0
+	r.interval = e.selectProposalInterval()
+	r.pacer.Record(r.startedAt, r.interval)
 	if isPaced {
 		// The fence clock may run slower than local time.
-		r.nextRoundAt = e.clock.GetNow().Add(r.pacer.GetDelay(r.startedAt, interval) * 31 / 32)
+		r.nextRoundAt = e.clock.GetNow().Add(r.pacer.GetDelay(r.startedAt, r.interval) * 31 / 32)
 	}
 }
 
@@ -58,7 +61,7 @@ func (e *Engine) proposeEntries(limit time.Duration) time.Duration {
 		return limit
 	}
 	isLate := func(p *port) bool { return p.kind != kindSnapshot && p.advancedRound < r.number }
-	if delay := r.startedAt + e.settings.ProposalInterval/4 - e.clock.GetElapsed(); delay > 0 && slices.ContainsFunc(e.ports, isLate) {
+	if delay := r.startedAt + r.interval/4 - e.clock.GetElapsed(); delay > 0 && slices.ContainsFunc(e.ports, isLate) {
 		return min(limit, delay)
 	}
 	for _, entry := range r.proposals {

@@ -182,6 +182,9 @@ func (r *executorRunner) advanceExecutor() (hasOutput, hasMore bool) {
 }
 
 func (p *executorPool) getBusyTime(index int) time.Duration {
+	if index == engine.LoopIndex {
+		return time.Duration(p.loop.busyTime.Load())
+	}
 	return time.Duration(p.runners[index].busyTime.Load())
 }
 

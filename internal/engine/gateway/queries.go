@@ -7,6 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
+	"github.com/galloway-freight/fencetx/internal/engine/headroom"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -74,15 +75,19 @@ type queryTarget struct {
 type commitQueries struct {
 	env *environment.Environment
 	// rounds has consecutive numbers, from the oldest round with a snapshot. Only the last can be above sentRound.
-	rounds    container.Queue[*queryRound]
-	sentRound uint64
-	pacer     timer.Pacer
-	interval  time.Duration
+	rounds      container.Queue[*queryRound]
+	sentRound   uint64
+	pacer       timer.Pacer
+	interval    time.Duration
+	hasHeadroom bool
 	// targets is indexed by group and is nil for a shard. targetList has its other elements.
 	targets, targetList []*queryTarget
 	required            container.List[*queryTarget]
 	message             protocol.LastCommitQuery
 }
+
+// SetHasHeadroom with true shortens the interval between query rounds, which is a part of each fresh snapshot's margin.
+func (g *Gateway) SetHasHeadroom(hasHeadroom bool) { g.queries.hasHeadroom = hasHeadroom }
 
 // newCommitQueries starts at a random number, so that an answer to an earlier process matches no round.
 func newCommitQueries(env *environment.Environment) *commitQueries {
@@ -223,7 +228,7 @@ func (q *commitQueries) sendRound(now time.Duration) {
 			q.interval += querySpacing
 		}
 	}
-	q.interval = max(q.interval, q.env.Settings.FrameInterval/2)
+	q.interval = headroom.ScaleInterval(max(q.interval, q.env.Settings.FrameInterval/2), q.hasHeadroom)
 	q.pacer.Record(now, q.interval)
 }
 

@@ -166,6 +166,15 @@ func (m *Monitor) GetReport() Report { return m.report }
 // SetHoldsShard sets Report.HoldsShard.
 func (m *Monitor) SetHoldsShard(holdsShard bool) { m.report.HoldsShard = holdsShard }
 
+// SetHasHeadroom sets Report.HasHeadroom.
+func (m *Monitor) SetHasHeadroom(hasHeadroom bool) { m.report.HasHeadroom = hasHeadroom }
+
+// HasHeadroom reports whether node, which may be this one, is known to have headroom.
+func (m *Monitor) HasHeadroom(node ident.NodeID) bool {
+	report := m.FindReport(node)
+	return report != nil && report.HasHeadroom
+}
+
 // FindReport returns the last report of node, which may be this one, or nil if node is silent.
 func (m *Monitor) FindReport(node ident.NodeID) *Report { return m.findReport(node, reportLifetime) }
 

@@ -50,6 +50,8 @@ type Report struct {
 	IsLate bool
 	// HoldsShard reports that the node keeps a shard from its first replica, which is later.
 	HoldsShard bool
+	// HasHeadroom reports that the node can afford more frames and syncs.
+	HasHeadroom bool
 	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
 	OffloadRatio float64
 	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardCallRate calls a second.
@@ -65,7 +67,7 @@ func (r *Report) GetUtilization() float64 { return max(r.ShardUtilization, r.Pro
 const ratioUnits = 100
 
 // These flags share a byte with the SlowCause.
-const flagLate, flagHoldsShard = 1 << 7, 1 << 6
+const flagLate, flagHoldsShard, flagHeadroom = 1 << 7, 1 << 6, 1 << 5
 
 func (r *Report) encodeFields(w *wire.Writer) {
 	state := byte(r.SlowCause)
@@ -74,6 +76,9 @@ func (r *Report) encodeFields(w *wire.Writer) {
 	}
 	if r.HoldsShard {
 		state |= flagHoldsShard
+	}
+	if r.HasHeadroom {
+		state |= flagHeadroom
 	}
 	w.PutByte(state)
 	for _, delay := range r.Delays[CauseProcessor:] {
@@ -90,7 +95,8 @@ func (r *Report) encodeFields(w *wire.Writer) {
 func decodeReport(r *wire.Reader) (report Report) {
 	state := r.GetByte()
 	report.IsLate, report.HoldsShard = state&flagLate != 0, state&flagHoldsShard != 0
-	report.SlowCause = Cause(state &^ (flagLate | flagHoldsShard))
+	report.HasHeadroom = state&flagHeadroom != 0
+	report.SlowCause = Cause(state &^ (flagLate | flagHoldsShard | flagHeadroom))
 	if report.SlowCause >= CauseCount {
 		r.Fail()
 	}

@@ -66,6 +66,8 @@ type Config struct {
 	IsAtOwnSite func(peer ident.NodeID) bool
 	// GetFrameInterval returns the mean interval between frames to peer under load. It may be nil.
 	GetFrameInterval func(peer ident.NodeID) time.Duration
+	// ScaleInterval adapts that result at each frame. It may be nil.
+	ScaleInterval func(peer ident.NodeID, interval time.Duration) time.Duration
 	// GetBundleDelay returns the time for which a frame to peer would wait for its bundle. It may be nil, and needs Hops.
 	GetBundleDelay func(peer ident.NodeID) time.Duration
 	// ExpediteFrame makes the next frame for peer pass its relays without waiting for their bundles. It may be nil.
@@ -76,12 +78,12 @@ type Config struct {
 	BulkBytes int
 	// GetBaseRoundTrip returns the round trip to peer without queues, or 0. It may be nil.
 	GetBaseRoundTrip func(peer ident.NodeID) time.Duration
-	// CommitInterval is the mean interval between the commits of a loaded leader.
-	CommitInterval time.Duration
-	Clock          *clock.Clock
-	Revocations    *revocation.Set
-	Counters       *protocol.Counters
-	Listener       Listener
+	// GetCommitInterval returns the mean interval between the node's commits under load. It may be nil.
+	GetCommitInterval func() time.Duration
+	Clock             *clock.Clock
+	Revocations       *revocation.Set
+	Counters          *protocol.Counters
+	Listener          Listener
 	// Instance is what the node announces. A link connects only if both ends have the same valid ID.
 	Instance instance.ID
 	// Generation is announced with Instance, and must be the same at both ends too.
@@ -145,6 +147,8 @@ type link struct {
 	pacer            timer.Pacer
 	helloTicker      timer.Ticker
 	pending          container.Link[*link]
+	// baseInterval is interval before Config.ScaleInterval.
+	baseInterval time.Duration
 	// isBundleWaiter reports that pending is in the bundleWaiters of a hop, and not in Set.pending.
 	isBundleWaiter bool
 	// bundleWaiters has the links whose first hop is peer.
@@ -206,7 +210,8 @@ func (s *Set) getLink(peer ident.NodeID) *link {
 	if s.links[peer] == nil {
 		s.links[peer] = &link{peer: peer, received: map[Incarnation]reception{}}
 		if s.config.GetFrameInterval != nil {
-			s.links[peer].interval = s.config.GetFrameInterval(peer)
+			interval := s.config.GetFrameInterval(peer)
+			s.links[peer].baseInterval, s.links[peer].interval = interval, interval
 		}
 	}
 	return s.links[peer]

@@ -39,10 +39,14 @@ func (s *Set) getFrameDelay(l *link, now time.Duration) time.Duration {
 	if l.isUrgent || l.needsHello || l.unsent.hasBacklog() {
 		return 0
 	}
-	if l.hasForwarded {
-		return max(l.sentAt+min(s.config.CommitInterval, l.interval)-now, 0)
+	shortest := l.interval
+	if s.config.GetCommitInterval != nil {
+		shortest = min(shortest, s.config.GetCommitInterval())
 	}
-	delay, margin := l.pacer.GetDelay(now, l.interval), min(s.config.CommitInterval, l.interval)/2
+	if l.hasForwarded {
+		return max(l.sentAt+shortest-now, 0)
+	}
+	delay, margin := l.pacer.GetDelay(now, l.interval), shortest/2
 	switch {
 	case now-s.committedAt > 3*margin:
 		return delay
@@ -55,6 +59,9 @@ func (s *Set) getFrameDelay(l *link, now time.Duration) time.Duration {
 
 func (s *Set) recordFrame(l *link, now time.Duration) {
 	l.sentAt, l.hasForwarded = now, false
+	if s.config.ScaleInterval != nil {
+		l.interval = s.config.ScaleInterval(l.peer, l.baseInterval)
+	}
 	l.pacer.Record(now, l.interval)
 	s.pacer.RecordBurst(now, idleFrameInterval, idleFrameBurst)
 }

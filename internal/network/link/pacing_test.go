@@ -23,7 +23,8 @@ func recordFrameTicks(getMessage func(tick int) protocol.Message) (frameTicks []
 	source, tick := &manualSource{}, 0
 	fenceClock := clock.New(source, false)
 	set := NewSet(Config{Self: 1, Incarnation: 1, NodeCount: nodeCount, Clock: fenceClock, Revocations: revocation.NewSet(fenceClock, 1, nil),
-		Counters: &protocol.Counters{}, BulkBytes: 8 << 10, CommitInterval: interval, GetFrameInterval: func(ident.NodeID) time.Duration { return interval },
+		Counters: &protocol.Counters{}, BulkBytes: 8 << 10, GetCommitInterval: func() time.Duration { return interval },
+		GetFrameInterval: func(ident.NodeID) time.Duration { return interval },
 		Transmit: func(ident.NodeID, []byte) {
 			if tick >= 1000 {
 				frameTicks = append(frameTicks, tick)

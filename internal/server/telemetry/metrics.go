@@ -123,6 +123,7 @@ func (s scrape) addHealth(status *engine.Status) {
 	s.addGauge("node_step_delay_seconds", "Smoothed time that the node adds to a round trip, a sync and a queue.", report.StepDelay.Seconds())
 	s.addGauge("node_lateness_seconds", "Mean wait for the node's machine over about 12 s.", report.Lateness.Seconds())
 	s.addGauge("node_late", "1 if the node gets no new transactions because of its lateness.", convertBool(report.IsLate))
+	s.addGauge("node_headroom", "1 if the node has the spare capacity to halve its batching intervals.", convertBool(report.HasHeadroom))
 	s.addGauge("link_detours", "Peers that the node reaches only through a third node.", float64(len(status.DetouredPeers)))
 	for _, peer := range status.DetouredPeers {
 		s.addGauge("link_cut", "1 if the node reaches the peer only through a third node.", 1, "peer", status.Topology.GetNode(peer).Name)

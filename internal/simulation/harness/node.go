@@ -134,7 +134,7 @@ func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bo
 		Topology: n.topology, Self: n.id, Settings: c.config.Settings, Clock: &n.clock, OnTopology: n.reportTopology,
 		Log: n.disk.GetLog(), Store: n.disk.GetStore(), Send: p.sendFrame, Wake: p.wakeLoop, Schedulers: p.listSchedulers(),
 		Lifecycle: p.lifecycle, SetAside: n.disk, GetQueuedBytes: p.getUnwrittenBytes, ReadMachineLoad: n.readMachineLoad,
-		GetBusyTime: func(index int) time.Duration { return n.executorBusyTimes[index] },
+		GetBusyTime: n.getBusyTime,
 		Procedures:  c.config.Procedures, Indexes: c.config.Indexes, ReplicatedPrefixes: c.config.ReplicatedPrefixes,
 		OnCommit: c.config.OnCommit, Logger: n.newLogger(), PrecedesGroup: bootstrapProcess.PrecedesGroup,
 	}

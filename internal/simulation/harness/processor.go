@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -60,6 +61,13 @@ func (n *Node) StallThread(thread int, duration time.Duration) {
 // GetBusyTimes returns the processor time so far of the node's loop and of each executor.
 func (n *Node) GetBusyTimes() (loop time.Duration, executors [ident.MaxExecutorCount]time.Duration) {
 	return n.loopBusyTime, n.executorBusyTimes
+}
+
+func (n *Node) getBusyTime(index int) time.Duration {
+	if index == engine.LoopIndex {
+		return n.loopBusyTime
+	}
+	return n.executorBusyTimes[index]
 }
 
 // threads is the use of a finite processor by one process.

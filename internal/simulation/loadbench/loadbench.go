@@ -57,6 +57,10 @@ func Run(config *Config, progress io.Writer) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	return runOnCluster(simulated, config, progress)
+}
+
+func runOnCluster(simulated *cluster, config *Config, progress io.Writer) (*Report, error) {
 	r := &run{cluster: simulated, config: config, progress: progress, clients: newClients(simulated)}
 	steps := []func() error{r.planWorkload, r.measureColdStart, r.loadInventory, r.runLoad, r.verifyState}
 	if config.Rate == 0 {

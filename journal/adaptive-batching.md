@@ -1,0 +1,69 @@
+# Shorter intervals on machines with headroom
+
+**Decision:** nodes with spare capacity halve their frame, proposal and query intervals among themselves. All others batch as [before](batching.md).
+
+## Problem
+
+On 40 machines of 8 cores that were 60% idle, batching, queues and replication added 53 to 64 ms to a booking's last call, and the decision took 22. Each needs one quorum round of 10 ms and a sync.
+The intervals had been chosen for 40 nodes on one saturated machine.
+
+## One call, hop by hop
+
+Temporary counters in 6 real nodes with 4 processors each, `mix` at 7,000 a second. Each figure is a mean, in ms.
+
+| wait | ms | times in a call | in a decision |
+| --- | --- | --- | --- |
+| The call waits for its frame to the farthest site | 4.2 | 1 | |
+| An arrived frame waits for the loop's tick | 0.66 | 4 | 2 |
+| Input waits in an executor's mailbox | 0.33 | 3 | 1 |
+| Output waits for the loop | 0.14 | 3 | 1 |
+| A record waits for its proposal round | 4.5 | 1 | 1 |
+| A requested sync waits for the log's goroutine | 0.22 | 1 | 1 |
+| The sync | 0.67 | 1 | 1 |
+| A finished sync waits for the tick | 0.68 | 1 | 1 |
+| The round trip to the nearest follower | 10 | 1 | 1 |
+| The reply waits for its frame to the farthest site | 0.9 | 1 | |
+| Sum | | 25.2 | 17.9 |
+| The benchmark's stages | | 26.7 | 17.3 |
+
+So the two proposal rounds and the call's frame are 13 of the 22 ms that are neither wire nor disk, and all ticks and hand-offs together are 7.
+
+**Three suspicions were wrong.** Appends and acknowledgements are urgent, and leave in the iteration that produces them. Replies leave with their commit. A quorum waits neither for the slower follower nor, with both followers
+answering, for the leader's own sync.
+
+Execution traces of three busy nodes on the 40 machines, 2 s each and with up to 2.2 cores of steal time, agree. A woken executor ran after 0.1 ms on average and 0.9 at p99, the log's goroutine after 0.25 and 1.1, and a sync took 0.9 to 1.6.
+No hand-off took more than 3 ms, and the loop never ran or waited for more than 8.
+The rest of the 53 ms is the real network, which adds about 4 ms to each of the two round trips, the slack of near sites, and the slowest of 17 calls.
+
+## Options
+
+`loadbench -sites 40 -rate 30000 -warm-up 3s -duration 1s`, which is deterministic. "Slack" is the share of a near site's shorter round trip that is added to its frame interval.
+
+| far frames, proposals, query rounds, ms; slack | booking p50 / p99 | quote p50 / p99 | writes a second of a node | CPU a booking, ms |
+| --- | --- | --- | --- | --- |
+| 10, 10, 10; a half (before) | 125 / 184 | 151 / 169 | 2,701 | 0.98 |
+| 5, 5, 10; a half | 116 / 174 | 148 / 163 | 3,743 | 1.11 |
+| 2.5, 2.5, 10; a half | 113 / 170 | 147 / 161 | 5,267 | 1.29 |
+| 2.5, 2.5, 5; a half | 113 / 171 | 144 / 158 | 5,278 | 1.35 |
+| **5, 5, 5; a quarter** | 115 / 164 | 138 / 154 | 5,140 | 1.33 |
+
+The last row has the best tails for its frames, needs half the syncs of the rows with 2.5, and amounts to halving every interval, which is the rule that we kept.
+
+At 8,000 a second, each interval by itself:
+
+| change | booking p50 / p99 | quote p50 / p99 |
+| --- | --- | --- |
+| None | 125 / 176 | 163 / 196 |
+| Frames every 2.5 ms | 122 / 167 | 150 / 185 |
+| Proposals every 2.5 ms | 120 / 162 | **174** / 203 |
+| Both | 113 / 146 | 155 / 188 |
+
+Shorter proposal rounds alone slow quotes down: an entry then closes timestamps less far ahead, and its outcomes no longer leave with their commit.
+
+A loop without ticks, tried on the 6 real nodes beside intervals of 2.5 ms, cost a further 25% of CPU. An arrived frame still waited 0.49 ms, because Go's timers have a resolution of 1 ms and emulated delay needs one for each frame.
+An entry took the same 13.3 ms from proposal to commit as before both changes. We did not keep it.
+
+## The rule
+
+A frame costs both ends, and an entry all three replicas. So each node puts one flag into its health report, and an interval is short only if every node that pays for it has the flag.
+The [manual](../docs/operations/scaling.md#intervals) has the thresholds. A node that exceeds one returns to the long intervals within 0.5 s, and keeps them for at least 2 s.
