@@ -8,3 +8,76 @@ The fixes of bugs 124 to 131 have run only in the simulator and as processes of 
 2. What does `mix` commit at 9,000 to 60,000 bookings a second and at three times the best rate, and does the cluster recover afterwards (T9, T23)?
 3. Which kinds of message and which functions take the time of relays and coordinators?
 4. If the load holds: what do a site's outage and a power loss of all machines do?
+
+## Method
+
+The commit is 9b9ad112, with default settings and uncommitted counters for each kind of message. There were 40 sites of 12 machines with three nodes each, so 1,440 nodes, and ten generators.
+A site's first six machines had two cores and the others one, 720 in all. The machines are virtual and their speeds differ. Their network is a tunnel on the same cores, which delays the first packet to a peer that was idle for 30 s.
+The median machine lost under 0.1 cores to its host, and the worst about one.
+
+All runs used one cluster, in the order below, with 10 s of warm-up. Each is a single run, and **every one verified**. The 36 nodes of one site recorded CPU profiles in seconds 4 to 12 of each run without a fault.
+
+## Start and status
+
+| step | result |
+| --- | --- |
+| New cluster, one machine paused for 10 s | Healthy **17 s** after the first process started. On b7c16c1d, two of three such clusters never served. |
+| Power loss of all machines under 9,000/s, one paused for 10 s after its restart | Commits resumed 14 s after the last process started, and the cluster was healthy after **17 s**. No acknowledged booking was lost. |
+| `status --check` | 0.2 to 0.3 s, against 7 s before. |
+| Connections of a node | 28 to 46 on average, and at most 158. |
+| TCP sockets of a machine | 140 to 330 at the median, and at most 571. The machine that answers `status` has 3,000. |
+
+A second new cluster was to try `frame-interval = "20ms"`. We put that line in the wrong file without a rehearsal, so no node started and nothing was measured.
+
+## Load
+
+| workload, offered rate and seconds | goodput | booking p50 / p99, ms | failed | quote p50 / p99, ms | node cores | socket writes a second | messages a booking |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `mix`, 9,000, 15 | 8,706 | 182 / 433 | 0 | 250 / 527 | 165 | 708,000 | 131 |
+| `mix`, 20,000, 15 | 20,017 | 283 / 1,861 | 0.1% | 557 / 2,148 | 200 | 809,000 | 101 |
+| `mix`, 40,000, 15 (void: lag 39 ms) | 31,914 | 740 / 5,001 | 17% | 1,452 / 5,005 | 254 | 917,000 | 111 |
+| `mix`, 60,000, 20 | **41,604** | 840 / 5,153 | 26% | 1,606 / 5,005 | 252 | 976,000 | 96 |
+| `mix`, 125,000, 15 | 41,619 | 5,001 / 5,145 | 66% | 5,001 / 5,005 | 230 | 921,000 | 87 |
+| `plain`, 60,000, 15 | 54,244 | 398 / 4,354 | 2.0% | | 214 | 871,000 | 64 |
+| `site-outage --fault kill` beside `mix`, 9,000, 24 | 8,683 | 190 / 777 | 0.06% | 288 / 1,185 | 183 | | |
+
+**The cluster no longer collapses.** b7c16c1d committed under 400 a second at 20,000, even with bounded connections. Now three times the best rate costs no goodput.
+At 125,000 the generators did not send 57% of the bookings, because too many were in flight, so the nodes saw a smaller overload.
+
+**T9 and T23 are missed.** They need 60,000 and 54,000 a second. After the runs at 60,000 and 125,000, `status --check` failed until about 25 and 40 s after the load, where T23 allows 10. We did not record why.
+After the site's outage, 90% of the bookings were timely again in 4.7 s, and the slowest request took 5.2 s.
+
+## Where the time goes
+
+The limit for a booking is about 118 ms: [110 ms](where-the-time-goes.md#the-limit) and two more hops each way, at up to 2 ms each.
+
+| `mix`: p50 / p99 of committed attempts, ms | 9,000/s | 20,000/s | 60,000/s |
+| --- | --- | --- | --- |
+| Booking: admission | 0 / 2 | 0 / 448 | 4 / 608 |
+| Before the last call | 0 / 124 | 0 / 640 | 0 / 480 |
+| Wide-area delay of the last call | 72 / 80 | 64 / 80 | 56 / 80 |
+| Its procedure | 0 / 144 | 0 / 248 | 0 / 304 |
+| Its batching, relays, queues and replication | 72 / 272 | 112 / 544 | 184 / 672 |
+| Decision | 23 / 40 | 27 / 232 | 31 / 368 |
+| Quote: at the shard | 144 / 272 | 304 / 1,280 | 704 / 1,728 |
+| **% of the median machine of two cores; of one** | | | |
+| The nodes compute | 15; 17 | 18; 21 | 24; 27 |
+| The nodes are in the kernel | 8; 7 | 10; 9 | 11; 9 |
+| Sending: the tunnel and interrupts | **23; 25** | **31; 26** | **32; 26** |
+| Waits for the disk | 3; 3 | 2; 3 | 1; 1 |
+| Withheld by the host | 3; 2 | 4; 2 | 7; 4 |
+| Idle | 42; 44 | 31; 37 | 22; 31 |
+| **For each offered booking, at one site: originated; forwarded** | | | |
+| Outcomes, with closed timestamps | **134; 649** | 66; 155 | 22; 67 |
+| Last-commit queries and answers | 99; 198 | 20; 40 | 8; 17 |
+| Calls and replies, originated | 56 | 92 | 45 |
+| Raft, originated | 16 | 8 | 3 |
+
+The counts assume that the site has a fortieth of the load. At 20,000/s it evidently had more.
+
+- **Most of the cost is fixed.** Half of each machine is busy at 9,000 a second. Socket writes grow by only 38% from there to 60,000, and the tunnel costs about as much as the nodes.
+  A relay spent 37% of its time in system calls, and 12% on the frames that it received.
+- **The last ones wait for a core.** At 60,000, no node was last for even 1% of the late bookings. The busiest relays' loops were busy 77% of the time but got only 0.29 cores. The busiest coordinators were saturated 42% of the time.
+- **Goodput oscillates** between 20,000 and 68,000 from second to second, so the machines can commit the rate for a while. At 20,000, 8% of the bookings were retried while a third of the cores idled.
+- **Balancing reacts to a load that is high everywhere.** In ten minutes it moved 216 replicas, split three shards and added coordinators. The logs also have 4,186 transfers of leadership and 465 changes of relays.
+  Applying topologies took 4% of the nodes' time. We did not measure whether the moves helped.
