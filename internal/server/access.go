@@ -140,10 +140,12 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 		if isAudited {
 			limited.Next = s.auditRequests(limited.Next)
 		}
+		ctx := request.Context()
 		if caller != auth.Anonymous {
 			limited.Next = revocableHandler{next: limited.Next, caller: caller}
+			ctx = audit.WithOrigin(ctx, audit.GetOrigin(request))
 		}
-		limited.ServeHTTP(guardRetry(writer, request), request.WithContext(auth.WithCaller(request.Context(), caller)))
+		limited.ServeHTTP(guardRetry(writer, request), request.WithContext(auth.WithCaller(ctx, caller)))
 	})
 }
 

@@ -128,10 +128,10 @@ func checkPartner(d *deployment) {
 	}
 	_, err = stream.Quote(ctx, freight.Query{Accounts: []freight.Record{{Site: "rotterdam", ID: "C1"}}})
 	checkErrorIs(d.t, err, freight.ErrNotPermitted)
-	d.checkAudit(0, "carrier-b", "freight.book", "payment")
+	d.checkAudit(0, "carrier-b", "freight.book", "payment", "127.0.0.1")
 	d.checkAudit(0, "carrier-b", "freight.quote")
 	d.checkAudit(0, "carrier-b", "contract", "another account")
-	knownbug.ExpectFailure(d.t, "audit-refusal-lacks-address", d.findAuditEntry(0, "carrier-b", "freight.book", "payment", "127.0.0.1"))
+	knownbug.ExpectFailure(d.t, "audit-refusal-lacks-address", d.findAuditEntry(0, "carrier-b", "contract", "another account", "127.0.0.1"))
 }
 
 func checkAllowList(d *deployment) {

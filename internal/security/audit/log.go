@@ -62,6 +62,19 @@ func GetOrigin(request *http.Request) Origin {
 	return Origin{Address: host, UserAgent: request.UserAgent()}
 }
 
+type originKey struct{}
+
+// WithOrigin returns a context from which GetContextOrigin reads origin.
+func WithOrigin(ctx context.Context, origin Origin) context.Context {
+	return context.WithValue(ctx, originKey{}, origin)
+}
+
+// GetContextOrigin returns the origin of the request that ctx derives from, or the zero Origin.
+func GetContextOrigin(ctx context.Context) Origin {
+	origin, _ := ctx.Value(originKey{}).(Origin)
+	return origin
+}
+
 // Event is one request.
 type Event struct {
 	Origin

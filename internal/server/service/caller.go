@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"path"
 
 	"github.com/galloway-freight/fencetx/internal/dispatch"
@@ -24,21 +23,8 @@ type sender struct {
 	origin audit.Origin
 }
 
-type originKey struct{}
-
 func getSender(ctx context.Context) sender {
-	origin, _ := ctx.Value(originKey{}).(audit.Origin)
-	return sender{Caller: auth.GetCaller(ctx), origin: origin}
-}
-
-// withOrigin lets getSender find the origin of each request to next.
-func (s *Service) withOrigin(pattern string, next http.Handler) (string, http.Handler) {
-	if s.Audit == nil {
-		return pattern, next
-	}
-	return pattern, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), originKey{}, audit.GetOrigin(request))))
-	})
+	return sender{Caller: auth.GetCaller(ctx), origin: audit.GetContextOrigin(ctx)}
 }
 
 // operationPaths has the method of the transaction service for each operation.

@@ -74,9 +74,9 @@ func New(submitter dispatch.Submitter[engine.Ticket], node *config.Node, policy 
 
 // Mount adds the service's routes to mux.
 func (s *Service) Mount(mux *http.ServeMux) {
-	mux.Handle(s.withOrigin(withHeaderSender(directgrpc.NewHandler[rpc.TransactionServiceHandler](rpc.NewTransactionServiceHandler, s,
+	mux.Handle(withHeaderSender(directgrpc.NewHandler[rpc.TransactionServiceHandler](rpc.NewTransactionServiceHandler, s,
 		directgrpc.Options{MaxRequestBytes: exchange.MaxMessageBytes, MaxValueCount: 2 * exchange.MaxRenewalHandles,
-			MinCompressedBytes: minCompressedBytes, Interceptor: s.interceptRetry}))))
+			MinCompressedBytes: minCompressedBytes, Interceptor: s.interceptRetry})))
 	mux.HandleFunc("GET "+exchange.Path, s.serveStream)
 }
 
