@@ -43,3 +43,11 @@ With 5,000 holds beside `--uneven-machines 1`, neither version lost one in a run
 
 If a coordinator with renewed transactions goes silent, its locks last 1 s longer, also those of one-shot transactions. Requests on its handles wait for that second. A process that has
 ended costs one more log entry: in one pair of runs of `coordinator-crash` with 1,000 holds, the last lock was free in 0.65 s, against 0.45 s before. The cleanup bound is unchanged, because no round is sent in a suspension.
+
+## Operations reserve the term too
+
+Only `Renew` reserved the term, so a session that its own operations renewed did not survive a pause of 0.7 s. An operation now reserves it once the transaction is older than a third of the deadline.
+Reserving at every operation was rejected by argument: each short session would delay its coordinator's failover by 1 s. The clients send their first `Renew` earlier than that, so their failovers are unchanged.
+`TestSessionRenewedByOperationsSurvivesElection` was an expected failure, and now has a mutant.
+
+A reset connection still aborts renewed holds. An interim leader takes it for the end of the owner's process, and waiting out that doubt would add 1 s to the cleanup after each crash.

@@ -291,23 +291,14 @@ func TestRenewedHoldSurvivesConnectionReset(t *testing.T) {
 }
 
 func TestSessionRenewedByOperationsSurvivesElection(t *testing.T) {
-	for _, sendsRenewal := range []bool{false, true} {
-		t.Run(strconv.FormatBool(sendsRenewal), func(t *testing.T) {
-			s := newScenario(t, withFixedPlacement)
-			handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
-			for range deadline/cohortPeriod + 2 {
-				s.runFor(cohortPeriod)
-				s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newPut(7)})
-			}
-			if sendsRenewal {
-				s.executeRequest(nodeA, newRenewal(handle))
-			}
-			s.electSuccessor()
-			if err := s.tryCommitAfterCut(handle); !sendsRenewal {
-				knownbug.ExpectFailure(t, "election-aborts-renewed-holds", err)
-			} else if err != nil {
-				t.Errorf("the commit after a Renew failed: %v", err)
-			}
-		})
+	s := newScenario(t, withFixedPlacement)
+	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	for range deadline/cohortPeriod + 2 {
+		s.runFor(cohortPeriod)
+		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newPut(7)})
+	}
+	s.electSuccessor()
+	if err := s.tryCommitAfterCut(handle); err != nil {
+		t.Errorf("the commit after the election failed: %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package activity
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -34,11 +35,13 @@ type session struct {
 	operationIDs map[uint64]bool
 	// hasSentResult reports that the client may know the result of an operation or a call.
 	hasSentResult bool
+	// begunAt is the local time of the transaction's Begin.
+	begunAt time.Duration
 }
 
 func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
 	t := r.beginRoot(leader, request, request.Timeout, protocol.CallInteractive)
-	t.session = &session{principal: request.Principal, secret: r.newSecret()}
+	t.session = &session{principal: request.Principal, secret: r.newSecret(), begunAt: r.env.Clock.GetElapsed()}
 	t.session.token = r.newToken(t.id, t.session, 0)
 	t.observeStart("", request.TraceParent)
 	t.renewDeadline()
@@ -119,6 +122,9 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	t := a.tree.root
 	if request.Kind != protocol.RequestGetOutcome {
 		t.renewDeadline()
+	}
+	if isOperation(request.Kind) {
+		t.reserveTermIfLong()
 	}
 	if err := t.session.claimOperationID(request.OperationID); err != nil {
 		done(protocol.Response{Err: err})

@@ -42,3 +42,11 @@ func (t *root) renewDeadline() {
 		env.Timers.Set(&t.periodTimer, now, (*rootPeriod)(t))
 	}
 }
+
+// reserveTermIfLong lets a transaction that only its operations renew survive an election (rule N8). A reservation delays
+// the coordinator's failover, so it waits until a client that sends RequestRenew would have sent its first.
+func (t *root) reserveTermIfLong() {
+	if env := t.runtime.env; env.Clock.GetElapsed()-t.session.begunAt >= env.Settings.Deadline/3 {
+		t.leader.ReserveTerm()
+	}
+}
