@@ -65,4 +65,5 @@ The page is plain JavaScript modules with JSDoc types, so `go install` needs no 
 
 Screenshots of a real partition showed two things that the assertions did not. A spike of 20,000 aborts a second flattened the goodput line, so that series
 is clipped. And "orphaned lock holders" stayed 0 while about 100,000 holders waited to expire: their coordinator still had a leader, behind the partition,
-and the count is defined by terms. They appear only as releases. That limit remains, and the manual states it.
+and the count is defined by terms. They appear only as releases. That was fixed later: a shard reports a term whose cohort has members and less than half a deadline left,
+and its holders count as orphans. A node's list of silent peers was no help, because it needs 2.5 s of the 3 s that such a lock lasts. The first 1.5 s still look like a delay (`TestPartitionHidesOrphanedHolders`).

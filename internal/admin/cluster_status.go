@@ -113,7 +113,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 	for _, node := range result.Nodes {
 		for _, usage := range node.Coordinators {
 			addUsage(result.Usage, usage)
-			if leaderTerms.isOrphaned(usage) {
+			if leaderTerms.isOrphaned(usage) || usage.IsUnextended {
 				addUsage(result.OrphanUsage, usage)
 			}
 		}

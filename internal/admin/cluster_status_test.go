@@ -168,3 +168,13 @@ func TestUnreachableNodeIsLateUntilAPeerFindsItSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestUnextendedHoldersOfCurrentTermAreOrphans(t *testing.T) {
+	for _, isUnextended := range []bool{false, true} {
+		node := newLeaderStatus(2)
+		node.Coordinators = []*adminv1.Usage{{CoordinatorId: node.Replicas[0].GroupId, Term: 99, LockHolders: 5, IsUnextended: isUnextended}}
+		if count := gatherFromFakes(t, newLeaderStatus(1), node, newLeaderStatus(3)).OrphanUsage.LockHolders; (count == 5) != isUnextended {
+			t.Errorf("with IsUnextended %t, the orphaned lock holders are %d of 5", isUnextended, count)
+		}
+	}
+}

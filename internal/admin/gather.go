@@ -137,7 +137,7 @@ func selectTransactionHosts(cluster Cluster, status *adminv1.ClusterStatus, isOr
 				isListed[term] = true
 				orphanedTerms = append(orphanedTerms, &adminv1.CoordinatorTerm{CoordinatorId: usage.CoordinatorId, Term: usage.Term})
 			}
-			if hasOrphans || usage.InDoubt > 0 || usage.Roots > 0 && !isOrphansOnly {
+			if hasOrphans || usage.IsUnextended || usage.InDoubt > 0 || usage.Roots > 0 && !isOrphansOnly {
 				isHost[node.Name] = true
 			}
 		}

@@ -55,7 +55,7 @@ func appendRoots(roots []inspection.Root, executor *Executor, limit int) []inspe
 	return roots
 }
 
-// ListOrphans returns at most limit lock holders that are in doubt or of a term that isOrphaned selects.
+// ListOrphans returns at most limit lock holders that are in doubt, unextended or of a term that isOrphaned selects.
 func (e *Engine) ListOrphans(isOrphaned func(coordinator ident.GroupID, term uint32) bool, limit int) (holders []inspection.Holder) {
 	for _, executor := range e.executors {
 		executor.mutex.Lock()

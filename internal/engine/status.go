@@ -170,6 +170,7 @@ func (e *Executor) addUsage(byTerm map[ident.TransactionID]*protocol.Usage) {
 			leader.VisitHolders(func(coordinator ident.GroupID, term uint32, counts lock.HolderCounts, holders iter.Seq[*lock.Transaction]) {
 				usage := find(coordinator, term)
 				usage.LockHolders, usage.InDoubt = usage.LockHolders+counts.Holders, usage.InDoubt+counts.InDoubt
+				usage.IsUnextended = usage.IsUnextended || leader.IsUnextended(coordinator, term)
 				for first := range holders {
 					usage.OldestAge = max(usage.OldestAge, now.Sub(first.Age))
 					break

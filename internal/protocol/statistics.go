@@ -23,6 +23,8 @@ type Usage struct {
 	InDoubt int
 	// OldestAge is the highest age among the lock holders that reached each shard first.
 	OldestAge time.Duration
+	// IsUnextended reports that the term's extension rounds no longer reach a shard with some of the LockHolders.
+	IsUnextended bool
 }
 
 // Traffic counts what a node has sent.

@@ -109,7 +109,7 @@ func (s *Server) addCertificates(status *adminv1.NodeStatus) {
 func (s *Server) convertUsage(usage protocol.Usage) *adminv1.Usage {
 	return &adminv1.Usage{
 		Coordinator: s.getGroupName(usage.Coordinator), CoordinatorId: uint32(usage.Coordinator), Term: usage.Term, Roots: int64(usage.Roots), Activities: int64(usage.Activities),
-		LockHolders: int64(usage.LockHolders), InDoubt: int64(usage.InDoubt), OldestAge: durationpb.New(usage.OldestAge),
+		LockHolders: int64(usage.LockHolders), InDoubt: int64(usage.InDoubt), OldestAge: durationpb.New(usage.OldestAge), IsUnextended: usage.IsUnextended,
 	}
 }
 

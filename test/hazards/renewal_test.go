@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 )
 
@@ -101,4 +102,28 @@ func TestSmallSkewBoundLimitsCleanup(t *testing.T) {
 	}
 	s.requireReleasedWithin(renewedAt+cleanupBound-s.cluster.GetTime(), x)
 	knownbug.ExpectFailure(t, "small-skew-bound-delays-cleanup", violation)
+}
+
+// The coordinator keeps its leader, so the holder's term stays current.
+func TestPartitionHidesOrphanedHolders(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withReplicas(shardX, nodeX, nodeY, nodeZ))
+	handle := s.openRenewedHold()
+	isCounted := func() bool {
+		return slices.ContainsFunc(s.getStatus(nodeX).Coordinators, func(usage protocol.Usage) bool { return usage.IsUnextended })
+	}
+	countListed := func() int {
+		return len(s.cluster.GetNode(nodeX).GetEngine().ListOrphans(func(ident.GroupID, uint32) bool { return false }, 10))
+	}
+	for range 2 * deadline / cohortPeriod {
+		s.executeRequest(nodeA, newRenewal(handle))
+		if s.runUntil(cohortPeriod, isCounted) || countListed() > 0 {
+			t.Fatal("a renewed hold counts as an orphan")
+		}
+	}
+	for _, node := range []ident.NodeID{nodeX, nodeY, nodeZ} {
+		s.partitionNode(node, nodeA, nodeB, nodeP, nodeQ)
+	}
+	if !s.runUntil(deadline*2/3, isCounted) || countListed() != 1 {
+		t.Fatalf("behind the partition, the holder is counted: %t, and listed %d times, expected once", isCounted(), countListed())
+	}
 }

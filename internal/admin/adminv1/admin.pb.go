@@ -1502,7 +1502,9 @@ type Usage struct {
 	// The lock holders whose locks are in-doubt intents.
 	InDoubt int64 `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The highest age among the lock holders that reached each shard first.
-	OldestAge     *durationpb.Duration `protobuf:"bytes,8,opt,name=oldest_age,json=oldestAge,proto3" json:"oldest_age,omitempty"`
+	OldestAge *durationpb.Duration `protobuf:"bytes,8,opt,name=oldest_age,json=oldestAge,proto3" json:"oldest_age,omitempty"`
+	// The term's extension rounds no longer reach a shard of the node, so its lock holders there will expire. False for sums.
+	IsUnextended  bool `protobuf:"varint,9,opt,name=is_unextended,json=isUnextended,proto3" json:"is_unextended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1593,13 @@ func (x *Usage) GetOldestAge() *durationpb.Duration {
 		return x.OldestAge
 	}
 	return nil
+}
+
+func (x *Usage) GetIsUnextended() bool {
+	if x != nil {
+		return x.IsUnextended
+	}
+	return false
 }
 
 // Counters are cumulative since the node started.
@@ -3144,7 +3153,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\frepair_count\x18H \x01(\rR\vrepairCount\x12%\n" +
 	"\x0everified_index\x18I \x01(\x04R\rverifiedIndex\x12,\n" +
 	"\x12is_digest_disputed\x18J \x01(\bR\x10isDigestDisputed\x12'\n" +
-	"\x0fawaits_topology\x18L \x01(\bR\x0eawaitsTopologyJ\x04\b5\x106J\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\x92\x02\n" +
+	"\x0fawaits_topology\x18L \x01(\bR\x0eawaitsTopologyJ\x04\b5\x106J\x04\bD\x10EJ\x04\bE\x10FJ\x04\bK\x10L\"\xb7\x02\n" +
 	"\x05Usage\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\tR\vcoordinator\x12%\n" +
 	"\x0ecoordinator_id\x18\x02 \x01(\rR\rcoordinatorId\x12\x12\n" +
@@ -3156,7 +3165,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\flock_holders\x18\x06 \x01(\x03R\vlockHolders\x12\x19\n" +
 	"\bin_doubt\x18\a \x01(\x03R\ainDoubt\x128\n" +
 	"\n" +
-	"oldest_age\x18\b \x01(\v2\x19.google.protobuf.DurationR\toldestAge\"\xcb\x05\n" +
+	"oldest_age\x18\b \x01(\v2\x19.google.protobuf.DurationR\toldestAge\x12#\n" +
+	"\ris_unextended\x18\t \x01(\bR\fisUnextended\"\xcb\x05\n" +
 	"\bCounters\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\x04R\acommits\x12\x16\n" +
 	"\x06aborts\x18\x02 \x01(\x04R\x06aborts\x12\x14\n" +

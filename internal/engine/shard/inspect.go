@@ -39,6 +39,14 @@ func (l *Leader) observeCleanup(t *transaction) {
 	}
 }
 
+// IsUnextended reports that the rounds of a term have stopped for half a deadline, although the shard has members of it.
+// Its lock holders will then expire, even if the coordinator still has a leader behind a partition. VisitHolders must have
+// named the coordinator.
+func (l *Leader) IsUnextended(coordinator ident.GroupID, term uint32) bool {
+	c := &l.origins[coordinator].cohort
+	return c.term == term && c.callers.GetLength()+c.others.GetLength() > 0 && c.release.Sub(l.env.Clock.GetNow()) < l.env.Policy.Deadline/2
+}
+
 // VisitHolders calls visit for each coordinator and term that has a lock holder. holders yields them in the order of their arrival.
 func (l *Leader) VisitHolders(visit func(coordinator ident.GroupID, term uint32, counts lock.HolderCounts, holders iter.Seq[*lock.Transaction])) {
 	for _, o := range l.originList {
@@ -86,7 +94,7 @@ func (l *Leader) describeHolder(id ident.TransactionID) inspection.Holder {
 }
 
 // AppendOrphans appends to *holders, up to limit, the lock holders that are in doubt and those of the
-// terms that isOrphaned selects.
+// terms that isOrphaned selects or that are unextended.
 func (l *Leader) AppendOrphans(holders *[]inspection.Holder, isOrphaned func(coordinator ident.GroupID, term uint32) bool, limit int) {
 	for _, o := range l.originList {
 		for count := 0; count <= limit && o.slots.transactionCount > 0 && isOrphaned(o.coordinator, o.slots.term); count++ {
@@ -101,7 +109,7 @@ func (l *Leader) AppendOrphans(holders *[]inspection.Holder, isOrphaned func(coo
 		}
 	}
 	l.VisitHolders(func(coordinator ident.GroupID, term uint32, _ lock.HolderCounts, transactions iter.Seq[*lock.Transaction]) {
-		if !isOrphaned(coordinator, term) {
+		if !isOrphaned(coordinator, term) && !l.IsUnextended(coordinator, term) {
 			return
 		}
 		for t := range transactions {
