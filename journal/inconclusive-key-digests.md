@@ -16,3 +16,6 @@ flag, so it needs no search and always has a definite answer.
 
 **What remains.** 4d098ff stored only the digest of the exact bytes. If the search does not find that text, a repeat with other bytes
 gets `idempotency_key_reused`, as it did from that release.
+
+That has no fix. An input has infinitely many equal texts, and the record has one digest and no sign of its release. So a miss looks the same for an equal input and for a reused key, and one of them gets the other's answer.
+`outcome_unknown` for both is the second option above. The error now says which bytes match, and `TestHashOfFirstReleaseMatchesOtherWhiteSpace` is an expected failure.

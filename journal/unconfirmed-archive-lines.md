@@ -14,3 +14,6 @@ The marked file keeps the extension `.jsonl`, so a script that reads all such fi
 **Batches across shards.** A batch went to the shard of its first token. After a restore into more shards, that shard fetched up to
 1,000 remote records in turn and exceeded the deadline. The root now groups the tokens by their current shard and calls the shards in
 parallel, under the same receipt.
+
+**What remains has no fix.** After a restore, the cluster is in the same state whether this run or another has freed the record, and the other run's files may be in any directory.
+Dropping the line loses the only copy in the first case, and keeping it leaves an outdated one in the second. Only the mark is true in both.

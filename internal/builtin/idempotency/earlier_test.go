@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 type Limit struct{ MaxAmount int64 }
@@ -134,4 +136,18 @@ func TestStoredHashHasEmptyListBeyondEighth(t *testing.T) {
 
 func (i *Invocation) matchesHash(hash [sha256.Size]byte) bool {
 	return i.CheckRepeat(&Record{Hash: hash, HasEarlierHash: true}) == nil
+}
+
+// Release 0.1.0 stored only the digest of the exact bytes.
+func TestHashOfFirstReleaseMatchesOtherWhiteSpace(t *testing.T) {
+	const first, repeat = "{\n  \"Amount\": 1\n}", `{"Amount":1}`
+	record := &Record{Hash: computeStoredHash(first, first), HasEarlierHash: true}
+	if err := newInvocation[testInput](first).CheckRepeat(record); err != nil {
+		t.Fatalf("the repeat of the exact bytes returned %v", err)
+	}
+	var violation error
+	if err := newInvocation[testInput](repeat).CheckRepeat(record); err != nil && err.Reason == ReasonKeyReused {
+		violation = err
+	}
+	knownbug.ExpectFailure(t, "first-release-key-misjudged", violation)
 }

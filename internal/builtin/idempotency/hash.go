@@ -70,6 +70,9 @@ func (i *Invocation) CheckRepeat(record *Record) *txerror.Error {
 	} else if !isEqual {
 		err = txerror.New(txerror.InvalidArgument, "idempotency key %.64q was used with another procedure or input", i.Key)
 		err.Reason = ReasonKeyReused
+		if record.HasEarlierHash {
+			err.Message += "; if release 0.1.0 recorded it, only the exact bytes of the first input are sure to match"
+		}
 	}
 	return err
 }
