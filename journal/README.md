@@ -334,6 +334,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
 - [After `add-coordinator`, `add-node` and `init` refused the unchanged topology file](bug-added-coordinator-blocks-add-node.md)
 - [An incomplete intent on an assumed disk lay in no gap](bug-assumed-disk-hides-incomplete-intent.md)
+- [A refusal by the freight service had no address in the audit log](bug-audit-refusal-lacks-address.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
