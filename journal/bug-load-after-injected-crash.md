@@ -4,6 +4,10 @@
 
 **Cause.** An injected crash replaces the process with `execve`. The kernel keeps its processor time and disk writes, but the uptime starts at 0, so the report divided the whole run's usage by 13 s.
 
-**Fix.** `GetLoad` subtracts the usage that the process had at its start. The totals for each booking come from the node's status, and were right.
+**A second symptom.** After an outage of 36 nodes, a report said that extensions were 138242578538338% of the messages. The benchmark told processes apart by their PID, which `execve` keeps too, so its totals fell and a difference wrapped around.
+We had looked at that code during the first fix, and wrongly judged it right because its processor time was.
+
+**Fix.** A node subtracts the usage that its process had at the start. The benchmark adds up each figure's increases, and takes a lower uptime or value for a restart.
 
 **Test.** `TestInjectedCrashRestartsTheNodeWithoutAShutdown` requires that the usage before and since the crash fits into the process's total. Without the fix they were 0.28 and 0.54 s of 0.55.
+`TestTotalsContinueAcrossRestarts` covers the totals.

@@ -6,8 +6,6 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"syscall"
-	"time"
 )
 
 // processors has the terms of GOMAXPROCS. The runtime stops following the affinity mask and the CPU quota once a
@@ -88,15 +86,6 @@ func resetProcessors() {
 	runtime.SetDefaultGOMAXPROCS()
 	processors.baseCount = reserveKernelCore(runtime.GOMAXPROCS(0), countCores())
 	processors.applyCounts()
-}
-
-// GetProcessTime returns the processor time that the process has used, or 0 if the kernel does not report it.
-func GetProcessTime() time.Duration {
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
-		return 0
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // reserveKernelCore lowers a processorCount that would use all of three or more cores. The kernel needs most of a

@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime/metrics"
 	"slices"
-	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,29 +21,18 @@ import (
 
 const maxWriteDelay = time.Minute
 
-// initialUsage is not zero after an injected crash, because the kernel keeps a process's usage across execve.
-var initialUsage = func() (usage syscall.Rusage) {
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // GetLoad reports a failure of the same call.
-	return usage
-}()
-
 func (a adminService) GetLoad(context.Context, *connect.Request[adminv1.GetLoadRequest]) (*connect.Response[adminv1.GetLoadResponse], error) {
-	const outputBlockBytes = 512
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return nil, err
-	}
 	s, samples := a.server, []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
 	load := &adminv1.GetLoadResponse{
 		Pid:                int32(os.Getpid()),
 		UptimeSeconds:      time.Since(s.clock.origin).Seconds(),
-		CpuSeconds:         time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - initialUsage.Utime.Nano() - initialUsage.Stime.Nano()).Seconds(),
+		CpuSeconds:         resource.GetProcessTime().Seconds(),
 		StealSeconds:       resource.GetStealTime().Seconds(),
 		Processors:         int32(resource.GetProcessorLimit()),
 		GarbageCollections: samples[0].Value.Uint64(),
 		PeerBytes:          s.transport.GetSentByteCount(),
-		DiskBytes:          uint64(usage.Oublock-initialUsage.Oublock) * outputBlockBytes,
+		DiskBytes:          resource.GetWrittenBytes(),
 		Executors:          []*adminv1.ExecutorLoad{s.getExecutors().loop.describeLoad("loop")},
 	}
 	for _, runner := range s.getExecutors().runners {

@@ -2,6 +2,7 @@ package deployment_test
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -33,9 +34,12 @@ func TestInjectedCrashRestartsTheNodeWithoutAShutdown(t *testing.T) {
 	}
 	load, err := client.GetLoad(t.Context())
 	processtest.RequireNoError(t, err)
-	status, err := client.GetNodeStatus(t.Context())
-	processtest.RequireNoError(t, err)
-	if total := status.Process.CpuTime.AsDuration().Seconds(); earlierLoad.CpuSeconds+load.CpuSeconds > total {
+	process := d.nodes[0].process
+	d.signalNode(0, syscall.SIGKILL)
+	if d.waitForExit(0) == nil {
+		t.Fatal("the node survived SIGKILL")
+	}
+	if total := (process.ProcessState.UserTime() + process.ProcessState.SystemTime()).Seconds(); earlierLoad.CpuSeconds+load.CpuSeconds > total {
 		t.Errorf("the node reports %v s of CPU before the crash and %v s since, but its process has used %v s", earlierLoad.CpuSeconds, load.CpuSeconds, total)
 	}
 }

@@ -39,40 +39,55 @@ type Reading struct {
 	IsComplete bool
 }
 
-type processID struct {
-	node string
-	pid  int32
+// meter adds up the increases of the nodes' figures, so that the totals do not fall when a node restarts.
+type meter struct {
+	totals       Totals
+	lastStatuses map[string]*adminv1.NodeStatus
 }
 
-// meter keeps the last status of every process, so that the totals do not fall when a node restarts.
-type meter map[processID]*adminv1.NodeStatus
+func (m *meter) addStatus(status *adminv1.NodeStatus) {
+	if m.lastStatuses == nil {
+		m.lastStatuses = map[string]*adminv1.NodeStatus{}
+	}
+	last := m.lastStatuses[status.Name]
+	m.lastStatuses[status.Name] = status
+	// An injected crash keeps the PID.
+	if last.GetProcess().GetPid() != status.Process.GetPid() || last.GetProcess().GetUptime().AsDuration() > status.Process.GetUptime().AsDuration() {
+		last = nil
+	}
+	m.totals.CPU += getIncrease(last.GetProcess().GetCpuTime().AsDuration(), status.Process.GetCpuTime().AsDuration())
+	earlier, later := last.GetCounters(), status.Counters
+	m.totals.Messages += getIncrease(earlier.GetSentMessages(), later.GetSentMessages())
+	m.totals.SocketFrames += getIncrease(earlier.GetSocketFrames(), later.GetSocketFrames())
+	m.totals.Bytes += getIncrease(earlier.GetSentBytes(), later.GetSentBytes())
+	m.totals.ExtensionMessages += getIncrease(earlier.GetExtensionMessages(), later.GetExtensionMessages())
+	m.totals.ExtensionBytes += getIncrease(earlier.GetExtensionBytes(), later.GetExtensionBytes())
+	m.totals.ExpiredActivities += getIncrease(earlier.GetExpiredActivities(), later.GetExpiredActivities())
+}
+
+// getIncrease takes a counter that has fallen to have restarted at 0.
+func getIncrease[Value uint64 | time.Duration](earlier, later Value) Value {
+	if later < earlier {
+		return later
+	}
+	return later - earlier
+}
 
 // TakeReading asks every node for its resource use. A node that does not answer keeps its last figures.
 func (t *Testbed) TakeReading(ctx context.Context) Reading {
 	statuses, isComplete := t.getStatuses(ctx)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.meter == nil {
-		t.meter = meter{}
-	}
 	reading := Reading{IsComplete: isComplete}
 	for _, status := range statuses {
 		if status != nil {
-			t.meter[processID{status.Name, status.Process.GetPid()}] = status
+			t.meter.addStatus(status)
 			reading.MaxNodeMemory = max(reading.MaxNodeMemory, status.Process.GetMemoryBytes())
 			reading.LiveHeap += status.Process.GetLiveHeapBytes()
 			reading.Connections += uint64(status.PeerConnections)
 			reading.MaxNodeConnections = max(reading.MaxNodeConnections, uint64(status.PeerConnections))
 		}
 	}
-	for _, status := range t.meter {
-		reading.CPU += status.Process.GetCpuTime().AsDuration()
-		reading.Messages += status.Counters.GetSentMessages()
-		reading.SocketFrames += status.Counters.GetSocketFrames()
-		reading.Bytes += status.Counters.GetSentBytes()
-		reading.ExtensionMessages += status.Counters.GetExtensionMessages()
-		reading.ExtensionBytes += status.Counters.GetExtensionBytes()
-		reading.ExpiredActivities += status.Counters.GetExpiredActivities()
-	}
+	reading.Totals = t.meter.totals
 	return reading
 }
