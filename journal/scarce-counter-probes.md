@@ -157,5 +157,5 @@ None of these rules concerns safety.
 - The first sell-out has no ratio and no ranks yet, so its requests take up to 1.5 s.
 - Contenders hold other stock while they wait. They are about a third of the requests.
 - A booking's fallback to a berth at another site is still a nested call from the first berth's shard. Claiming both at once needs a cheap way to drop a write at the commit: today a
-  failed child moves the transaction's slots to the lock table at all its shards. By estimate it adds 4 to 7% of bytes to each booking with such a choice. It is not built.
+  failed child moves the transaction's slots to the lock table at all its shards. By estimate it adds 4 to 7% of bytes to each booking with such a choice. It is not built, and [the nested call now costs little](rounds-in-sequence.md).
 - Only the batches of one-shot roots follow probes. Holds, and procedures that run at a shard, wait there.

@@ -12,7 +12,7 @@ const (
 	// marginsPerDeadline leaves a snapshot most of a short deadline.
 	marginsPerDeadline = 6
 	// After each roundsPerDecay query rounds, a margin loses 1/decayDivisor of its excess over the highest one that they required.
-	roundsPerDecay, decayDivisor = 16, 2
+	roundsPerDecay, decayDivisor = 16, 4
 	// Each snapshot has a weight of 1/writerShareDivisor in margin.writerShare.
 	writerShareDivisor = 64
 )
