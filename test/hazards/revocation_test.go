@@ -56,7 +56,7 @@ func TestRevocationDeltaLost(t *testing.T) {
 }
 
 func TestRevocationEvictedAtCap(t *testing.T) {
-	const revocationCap, stalledCount = 1024, 1100
+	const revocationCap, stalledCount = 4096, 4200
 	s := newScenario(t, withFixedPlacement)
 	root, isAborting := s.beginRoot(nodeA), false
 	// The calls to Y start before the partition, because a silent node grants no credit.

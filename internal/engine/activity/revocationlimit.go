@@ -6,8 +6,13 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// partialRevocationFactor is the limit on partial revocations, in units of that on single transactions.
-const partialRevocationFactor = 4
+const (
+	// maxRevocations is the number of known revocations of each kind above which a coordinator issues none. The kill of a
+	// busy site revokes about one transaction for each 50 bookings a second (journal/bug-revocation-limit-at-peak.md).
+	maxRevocations = 4096
+	// maxRelayedSingles replaces it for single transactions in a cluster with relays.
+	maxRelayedSingles = 1024
+)
 
 // getRevocationUsage returns the revocations that count for a transaction of coordinator, and their limits (rule F6).
 //
@@ -15,10 +20,12 @@ const partialRevocationFactor = 4
 // coordinator has a share of its own. All of them would otherwise fill the common limit before they hear of each other.
 func getRevocationUsage(env *environment.Environment, coordinator ident.GroupID) (counts, limits revocation.Counts) {
 	const fullLimitGroupCount = 80
-	limit := min(maxRevocations, max(maxRevocations*fullLimitGroupCount/len(env.Topology.Groups), 1))
-	counts = revocation.Counts{Singles: env.Revocations.GetSingleCount(), Partials: env.Revocations.GetPartialCount()}
+	scaleLimit := func(limit int) int { return min(limit, max(limit*fullLimitGroupCount/len(env.Topology.Groups), 1)) }
 	if env.HasRelays {
-		counts, limit = env.Revocations.GetCounts(coordinator), max(limit/env.Topology.CountCallerNodes(), 1)
+		share := max(scaleLimit(maxRelayedSingles)/env.Topology.CountCallerNodes(), 1)
+		return env.Revocations.GetCounts(coordinator), revocation.Counts{Singles: share, Partials: share * maxRevocations / maxRelayedSingles}
 	}
-	return counts, revocation.Counts{Singles: limit, Partials: partialRevocationFactor * limit}
+	limit := scaleLimit(maxRevocations)
+	counts = revocation.Counts{Singles: env.Revocations.GetSingleCount(), Partials: env.Revocations.GetPartialCount()}
+	return counts, revocation.Counts{Singles: limit, Partials: limit}
 }

@@ -14,12 +14,8 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-const (
-	// stallDelay is how long phase 1 of an abort may take before the root looks for another way to release.
-	stallDelay = 150 * time.Millisecond
-	// maxRevocations is the number of known single revocations above which a coordinator issues none.
-	maxRevocations = 1024
-)
+// stallDelay is how long phase 1 of an abort may take before the root looks for another way to release.
+const stallDelay = 150 * time.Millisecond
 
 type rootState uint8
 
