@@ -14,6 +14,9 @@ By a model-labelled reading of packages `placement` and `health`. Each half had 
 
 The third cause showed in `loadbench -sites 20 -cores 1 -rate 5500 -uneven-machines 0.5` with the costs of [the entry on offloading](bug-offloading-feeds-overload.md). With only that entry's first fix, 13.3% of the bookings failed, and with this one 0.8%.
 
+Large results that saturate a link behind relays also made their sender late, so its shard moved in 3 of 12 seeds of `TestLargeResultsAboveTheBandwidthDelayNoSmallTransaction`.
+The omission now covers such a transfer too, and all 12 pass.
+
 ## What remains
 
 Two late nodes can still select the same follower in the same 2 s. A saturated follower then returns the shards after at most their tenure.

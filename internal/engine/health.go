@@ -127,7 +127,7 @@ func (e *Engine) initHealth(config *Config) {
 		Clock:              e.clock,
 		Logger:             e.logger,
 		IterationInterval:  maxAdvanceInterval,
-		IsSendingCatchUp:   func() bool { return e.links.IsSendingCatchUp() },
+		IsSendingBulk:   func() bool { return e.links.IsSendingBulk() },
 		IsDirect:           e.router.IsDirect,
 		ProcessorCount:     config.ProcessorCount,
 		HasSpareProcessors: e.hasSpareProcessors,

@@ -45,14 +45,14 @@ func (m *Monitor) computeTypicalLateness() time.Duration {
 	return m.computeTypicalDelay(func(r *Report) time.Duration { return r.Lateness })
 }
 
-// updateLateness omits the windows of a gross fault, which has its own hold time. During a catch-up networkDelay counts only up
-// to the neighbours' lateness, because the transfer's queue would move a shard to the replica that has just caught up.
+// updateLateness omits the windows of a gross fault, which has its own hold time. During a bulk transfer networkDelay counts only up
+// to the neighbours' lateness, because that queue does not show a bad machine, and would follow a shard to any other.
 func (m *Monitor) updateLateness(processorDelay, networkDelay, diskDelay time.Duration) {
 	report, typical := &m.report, m.computeTypicalLateness()
 	if report.SlowCause != CauseNone && m.now-m.detector.lastOutlierAt < slowThreshold {
 		return
 	}
-	if m.config.IsSendingCatchUp != nil && m.config.IsSendingCatchUp() {
+	if m.config.IsSendingBulk != nil && m.config.IsSendingBulk() {
 		networkDelay = min(networkDelay, typical)
 	}
 	// A pause of the loop also lengthens the round trips.

@@ -32,8 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// IterationInterval is the longest interval between the iterations of a loop that runs on time.
 	IterationInterval time.Duration
-	// IsSendingCatchUp reports a transfer to a lagging replica, whose queue delays the node. It may be nil.
-	IsSendingCatchUp func() bool
+	// IsSendingBulk reports a catch-up or a large payload, whose queue delays the node. It may be nil.
+	IsSendingBulk func() bool
 	// IsDirect reports that the frames for peer pass no relay, whose delay would not be this node's.
 	IsDirect func(peer ident.NodeID) bool
 	// HasSpareProcessors reports that roots do not compete with the shards' executor for a processor.

@@ -74,7 +74,7 @@ func TestNodeIsNotLateWithoutBetterNeighbours(t *testing.T) {
 func TestCatchUpAddsNoLateness(t *testing.T) {
 	m, usual := newTestMonitor(), Report{Lateness: time.Millisecond}
 	runWindows(m, usual, time.Millisecond, time.Minute)
-	m.config.IsSendingCatchUp = func() bool { return true }
+	m.config.IsSendingBulk = func() bool { return true }
 	if runWindows(m, usual, 12*time.Millisecond, time.Minute); m.report.IsLate {
 		t.Errorf("after a catch-up the report is %+v", m.report)
 	}
@@ -85,7 +85,7 @@ func TestLatenessEndsDuringLongCatchUp(t *testing.T) {
 	if runWindows(m, usual, 12*time.Millisecond, time.Minute); !m.report.IsLate {
 		t.Fatalf("before the catch-up the report is %+v, expected a late node", m.report)
 	}
-	m.config.IsSendingCatchUp = func() bool { return true }
+	m.config.IsSendingBulk = func() bool { return true }
 	if runWindows(m, usual, usual.Lateness, 10*time.Minute); m.report.IsLate {
 		t.Errorf("the node has the lateness %s after 10 minutes with a delay of %s", m.report.Lateness, usual.Lateness)
 	}
@@ -93,7 +93,7 @@ func TestLatenessEndsDuringLongCatchUp(t *testing.T) {
 
 func TestPausesMakeNodeLateDuringCatchUp(t *testing.T) {
 	m, usual := newTestMonitor(), Report{Lateness: time.Millisecond}
-	m.config.IsSendingCatchUp = func() bool { return true }
+	m.config.IsSendingBulk = func() bool { return true }
 	runWindows(m, usual, usual.Lateness, time.Minute)
 	for range latenessPeriod / windowLength {
 		m.updateLateness(12*time.Millisecond, 0, 0)

@@ -179,12 +179,15 @@ func (s *Set) GetUnsentRaftBytes(peer ident.NodeID, group ident.GroupID) int {
 	return s.getLink(peer).findQueuedStream(protocol.GetRaftStream(group)).byteCount
 }
 
-// IsSendingCatchUp reports that a snapshot or committed entries wait in a lane to any peer that acknowledges them.
-func (s *Set) IsSendingCatchUp() bool {
+// IsSendingBulk reports that a large payload, a snapshot or committed entries wait in a lane to any peer that acknowledges them.
+// It omits laneEntries, which a busy leader uses all the time.
+func (s *Set) IsSendingBulk() bool {
 	now := s.config.Clock.GetElapsed()
 	for l := range s.pendingBulk.Iterate() {
-		if l.isConnected() && (l.bulk.lanes[laneCatchUp].isProgressing(now) || l.bulk.lanes[laneSuccessor].isProgressing(now)) {
-			return true
+		for _, index := range [...]laneIndex{laneExecutors, laneCatchUp, laneSuccessor} {
+			if l.isConnected() && l.bulk.lanes[index].isProgressing(now) {
+				return true
+			}
 		}
 	}
 	return false

@@ -59,15 +59,15 @@ func TestLogDataKeepsItsOrderAndYieldsToOtherRaftMessages(t *testing.T) {
 func TestCatchUpOfSilentPeerIsNotBeingSent(t *testing.T) {
 	sender, receiver := newConnectedPair(t)
 	sender.LinkSet.SendRaft(2, &protocol.Raft{Payload: make([]byte, 16<<20), Group: 1, IsCatchUp: true})
-	if exchangeFrames(sender, receiver, 3); !sender.LinkSet.IsSendingCatchUp() {
-		t.Error("IsSendingCatchUp = false during the transfer")
+	if exchangeFrames(sender, receiver, 3); !sender.LinkSet.IsSendingBulk() {
+		t.Error("IsSendingBulk = false during the transfer")
 	}
 	for range 15 {
 		sender.AdvanceClock(100 * time.Millisecond)
 		sender.TakeFrames()
 	}
-	if sender.LinkSet.IsSendingCatchUp() {
-		t.Error("IsSendingCatchUp = true after 1.5 s without an acknowledgement")
+	if sender.LinkSet.IsSendingBulk() {
+		t.Error("IsSendingBulk = true after 1.5 s without an acknowledgement")
 	}
 }
 
