@@ -38,6 +38,16 @@ A late node and its clients did the same without a queue of their own.
 | `-cores 2 -rate 5000 -duration 10s -uneven-machines 1` | 3,915, 2,034, 20% | 4,175, 1,346, 13% |
 | `-sites 20 -cores 1 -rate 5500 -duration 10s -uneven-machines 0.5`, with the fix of [B132](bug-132-late-node-overloads-follower.md) | 4,731, 1,971, 13% | 5,374, 512, 0 |
 
+## Real processes
+
+`fencetx bench --scenario mix --rate 48000 --uneven-machines 0.5 --records-per-site 10000 --warm-up 6s --duration 16s --seed 1` has 40 nodes on one machine of 32 cores. The builds ran in turn, and every run verified.
+The new one also has the fixes of [B132](bug-132-late-node-overloads-follower.md) and of [the followers' capacity](bug-late-machine-keeps-its-shard.md). A star marks a void run. The host withheld 13 cores in the first old run, and at most 1.3 in the others.
+
+| | goodput | booking p50, ms | p99, ms | failed bookings | node CPU a booking, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 6,910*, 32,512*, 30,962* | 5,001, 852, 1,109 | 5,259, 5,153, 5,165 | 81, 25, 30% | 2.08, 0.66, 0.69 |
+| After | 39,616*, 46,480, 45,106 | 422, 316, 291 | 5,001, 922, 1,678 | 11, 0.1, 0.5% | 0.58, 0.47, 0.49 |
+
 ## Variants
 
 A failover near the capacity needs offloading most, because one successor leads two shards. These runs are `-cores 1 -workload uneven -no-exhausted-records -records-per-site 3000 -warm-up 1500ms -fault-start 500ms -duration 7s`,

@@ -138,8 +138,7 @@ type Engine struct {
 	placement *placement.Planner
 	// ledShards is a buffer of requestHandovers.
 	ledShards []*topology.Group
-	// rootBusyTime is the last result of measureRootBusyTime.
-	rootBusyTime    time.Duration
+
 	getBusyTime     func(index int) time.Duration
 	getLoopBusyTime func() time.Duration
 	readMachineLoad func() relay.MachineLoad

@@ -49,14 +49,15 @@ func (e *Engine) monitorHealth() {
 	if !isWindowFull {
 		return
 	}
-	load := health.Load{SyncDuration: e.host.GetSyncDuration()}
+	load := health.Load{SyncDuration: e.host.GetSyncDuration(), ShardExecutorCount: len(e.portsByKind[kindShard])}
 	for _, p := range e.portsByKind[kindShard] {
 		load.ShardCallCount += p.load.callCount
 		if e.getBusyTime != nil {
 			load.ShardBusyTime += e.getBusyTime(p.index)
 		}
 	}
-	load.RootBusyTime, load.TotalBusyTime = e.measureRootBusyTime(), e.sumBusyTimes()
+	load.RootBusyTime = e.measureLongestBusyTime(e.rootPorts)
+	load.BusiestShardTime, load.TotalBusyTime = e.measureLongestBusyTime(e.portsByKind[kindShard]), e.sumBusyTimes()
 	e.health.EndWindow(load)
 	e.updateHeadroom()
 	if !e.settings.IsPlacementFixed {
@@ -67,18 +68,16 @@ func (e *Engine) monitorHealth() {
 	}
 }
 
-// measureRootBusyTime returns health.Load.RootBusyTime at the end of a window.
-func (e *Engine) measureRootBusyTime() time.Duration {
+// measureLongestBusyTime returns the longest busy time of the executors of ports in the window that ends.
+func (e *Engine) measureLongestBusyTime(ports []*port) (longest time.Duration) {
 	if e.getBusyTime == nil {
 		return 0
 	}
-	var longest time.Duration
-	for _, p := range e.rootPorts {
+	for _, p := range ports {
 		busyTime := e.getBusyTime(p.index)
 		longest, p.windowBusyTime = max(longest, busyTime-p.windowBusyTime), busyTime
 	}
-	e.rootBusyTime += longest
-	return e.rootBusyTime
+	return longest
 }
 
 // sumBusyTimes returns health.Load.TotalBusyTime.

@@ -156,7 +156,7 @@ type port struct {
 	revocationVersion uint64
 	advancedRound     uint64
 	load              executorLoad
-	// measuredBusyTime is the executor's busy time at the last ListShardLoads, and windowBusyTime that at the last measureRootBusyTime.
+	// measuredBusyTime is the executor's busy time at the last ListShardLoads, and windowBusyTime that at the last measureLongestBusyTime.
 	measuredBusyTime, windowBusyTime time.Duration
 	// steppedAt is the local time of the last postInput that followed a step of the executor, and stall the time since.
 	steppedAt, stall time.Duration

@@ -16,6 +16,20 @@ func (u *utilizationMeter) addWindow(busyTime, length time.Duration) {
 	u.smoothed += loadSmoothing * (u.last - u.smoothed)
 }
 
+func (m *Monitor) updateUtilizations(load *Load) {
+	report, length := &m.report, m.window.length
+	m.rootMeter.addWindow(load.RootBusyTime, length)
+	report.ShardThreadCount = max(min(load.ShardExecutorCount, m.config.ProcessorCount), 1)
+	meanShardTime := (load.ShardBusyTime - m.load.ShardBusyTime) / time.Duration(report.ShardThreadCount)
+	m.shardLoadMeter.addWindow(meanShardTime, length)
+	m.shardMeter.addWindow(max(load.BusiestShardTime, meanShardTime), length)
+	report.ShardUtilization, report.ShardLoad = m.shardMeter.smoothed, float64(report.ShardThreadCount)*m.shardLoadMeter.smoothed
+	if count := m.config.ProcessorCount; count > 0 {
+		m.processorMeter.addWindow((load.TotalBusyTime-m.load.TotalBusyTime)/time.Duration(count), length)
+		report.ProcessorUtilization = max(1-float64(count)*(1-m.processorMeter.smoothed), 0)
+	}
+}
+
 // attributeWait adds to measured the wait of input for the executor of meter. It returns the part that is an overload.
 //
 // If input waits although the executor has idle time and a processor of its own, the machine does not run its thread.

@@ -45,11 +45,12 @@ type Config struct {
 // Load has the measurements that Monitor.EndWindow does not make itself.
 type Load struct {
 	SyncDuration time.Duration
-	// ShardBusyTime and ShardCallCount are totals of the shards' executor.
-	ShardBusyTime  time.Duration
-	ShardCallCount uint64
-	// RootBusyTime is the sum, over all windows, of the busy time of the window's busiest executor with roots.
-	RootBusyTime time.Duration
+	// ShardBusyTime and ShardCallCount are totals of the ShardExecutorCount executors for shards.
+	ShardBusyTime      time.Duration
+	ShardCallCount     uint64
+	ShardExecutorCount int
+	// RootBusyTime and BusiestShardTime cover only the last window, and its busiest executor with roots and with shards.
+	RootBusyTime, BusiestShardTime time.Duration
 	// TotalBusyTime is the total of the loop and all executors.
 	TotalBusyTime time.Duration
 }
@@ -80,10 +81,10 @@ type Monitor struct {
 	peakQueueing time.Duration
 	// excessCount is the number of consecutive windows, up to the last, with a delay that makes a node busy.
 	excessCount int
-	// shardMeter measures the shards' executor, and rootMeter the busiest one with roots.
+	// shardMeter measures the busiest thread with shards, and rootMeter the busiest executor with roots.
 	shardMeter, rootMeter utilizationMeter
-	// processorMeter measures the mean of the node's processors.
-	processorMeter utilizationMeter
+	// processorMeter measures the mean of the node's processors, and shardLoadMeter that of the threads with shards.
+	processorMeter, shardLoadMeter utilizationMeter
 	// peers is indexed by node ID, and nil for a node that is no neighbour and has had no link. neighbours has those
 	// with which the node is compared, nearest first.
 	peers      []*peer
@@ -121,13 +122,7 @@ func (m *Monitor) EndWindow(load Load) {
 	lowestDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.roundTrip })
 	meanDelay := m.computeCommonDelay(func(p *peer) time.Duration { return p.meanRoundTrip })
 	measured := Delays{CauseProcessor: time.Duration(m.window.loopWait / length), CauseDisk: load.SyncDuration, CauseNetwork: lowestDelay}
-	m.shardMeter.addWindow(load.ShardBusyTime-m.load.ShardBusyTime, m.window.length)
-	m.rootMeter.addWindow(load.RootBusyTime-m.load.RootBusyTime, m.window.length)
-	report.ShardUtilization = m.shardMeter.smoothed
-	if count := m.config.ProcessorCount; count > 0 {
-		m.processorMeter.addWindow((load.TotalBusyTime-m.load.TotalBusyTime)/time.Duration(count), m.window.length)
-		report.ProcessorUtilization = max(1-float64(count)*(1-m.processorMeter.smoothed), 0)
-	}
+	m.updateUtilizations(&load)
 	shardWait := m.attributeWait(&measured, time.Duration(m.window.shardWait/length), &m.shardMeter)
 	// rootWait is the wait for an executor that fewer roots would reduce.
 	rootWait := m.attributeWait(&measured, time.Duration(m.window.coordinatorWait/length), &m.rootMeter)

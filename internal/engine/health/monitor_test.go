@@ -11,7 +11,8 @@ import (
 func TestReportEncoding(t *testing.T) {
 	expected := Report{SlowCause: CauseDisk, Delays: Delays{CauseDisk: 250 * time.Millisecond, CauseOverload: time.Second},
 		StepDelay: 7 * time.Millisecond, Lateness: 2500 * time.Microsecond, IsLate: true,
-		HoldsShard: true, OffloadRatio: 1, ShardUtilization: 0.5, ShardCallRate: 30_000, ProcessorUtilization: 0.75}
+		HoldsShard: true, OffloadRatio: 1, ShardUtilization: 0.5, ShardCallRate: 30_000, ProcessorUtilization: 0.75,
+		ShardLoad: 2.75, ShardThreadCount: 3}
 	var w wire.Writer
 	expected.encodeFields(&w)
 	r := &wire.Reader{Data: w.Data}

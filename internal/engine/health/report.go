@@ -54,8 +54,12 @@ type Report struct {
 	HasHeadroom bool
 	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
 	OffloadRatio float64
-	// ShardUtilization is the busy fraction of the shards' executor, which handles ShardCallRate calls a second.
-	ShardUtilization, ShardCallRate float64
+	// ShardLoad is the sum of the busy fractions of the shards' executors, which handle ShardCallRate calls a second.
+	ShardLoad, ShardCallRate float64
+	// ShardThreadCount is the number of those executors that can run at once. 0 means 1.
+	ShardThreadCount int
+	// ShardUtilization is the busy fraction of the busiest of those threads.
+	ShardUtilization float64
 	// ProcessorUtilization is the busy fraction of the node's last processor, if its work filled the others first.
 	ProcessorUtilization float64
 }
@@ -90,6 +94,8 @@ func (r *Report) encodeFields(w *wire.Writer) {
 	w.PutByte(byte(r.ShardUtilization * ratioUnits))
 	w.PutUint32(uint32(r.ShardCallRate))
 	w.PutByte(byte(r.ProcessorUtilization * ratioUnits))
+	w.PutUint32(uint32(r.ShardLoad * ratioUnits))
+	w.PutByte(byte(r.ShardThreadCount))
 }
 
 func decodeReport(r *wire.Reader) (report Report) {
@@ -109,5 +115,7 @@ func decodeReport(r *wire.Reader) (report Report) {
 	report.ShardUtilization = float64(r.GetByte()) / ratioUnits
 	report.ShardCallRate = float64(r.GetUint32())
 	report.ProcessorUtilization = float64(r.GetByte()) / ratioUnits
+	report.ShardLoad = float64(r.GetUint32()) / ratioUnits
+	report.ShardThreadCount = int(r.GetByte())
 	return report
 }

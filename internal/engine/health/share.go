@@ -43,22 +43,20 @@ func (m *Monitor) updateShareLimits() {
 	}
 }
 
-func (m *Monitor) sumShareLimits(targets []Target) (sum float64) {
-	for _, target := range targets {
-		sum += m.peers[target.Node].getShareLimit()
-	}
-	return sum
-}
-
 // divideRatio sets the weights of the targets. Unless the node has a fault, it lowers the ratio to the sum of their limits.
 func (m *Monitor) divideRatio(plan *Offload) {
-	limitSum := m.sumShareLimits(plan.Targets)
+	var limitSum float64
+	for _, target := range plan.Targets {
+		limitSum += m.peers[target.Node].getShareLimit()
+	}
 	if len(plan.Targets) == 0 {
 		if !m.report.IsLate {
 			return
 		}
 		// The clients that avoid this node may go to any neighbour.
-		limitSum = m.sumShareLimits(m.listTargets(func(p *peer) bool { return p.report.hasCapacity() }))
+		for _, n := range m.neighbours {
+			limitSum += m.peers[n.id].getShareLimit() * minTargetCount / float64(len(m.neighbours))
+		}
 	}
 	if !m.report.SlowCause.isFault() {
 		plan.Ratio = min(plan.Ratio, limitSum)

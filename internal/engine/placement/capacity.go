@@ -28,14 +28,16 @@ type overloadState struct {
 	backlogUntil time.Duration
 }
 
-// predictUtilization returns the result of target.GetUtilization after it has taken one of the shards of source.
+// predictUtilization returns the busy fraction of the thread of target that would run one of the shards of source.
 func (p *Planner) predictUtilization(source, target *health.Report) float64 {
-	added, share := source.ShardUtilization, 1/float64(p.shardCount)
+	added, share := source.ShardLoad, 1/float64(p.shardCount)
 	// Most of an idle executor's time is not spent on calls. Other messages, such as queries for a leader, cost much less.
 	if target.ShardCallRate > share*source.ShardCallRate/4 {
-		added = max(target.ShardUtilization*source.ShardCallRate/target.ShardCallRate, added/maxSpeedRatio)
+		added = max(target.ShardLoad*source.ShardCallRate/target.ShardCallRate, added/maxSpeedRatio)
 	}
-	return target.GetUtilization() + share*added
+	added *= share
+	// A node divides its shards among its threads, so the shard has its own while one is idle.
+	return max(target.ProcessorUtilization+added, (target.ShardLoad+added)/float64(max(target.ShardThreadCount, 1)))
 }
 
 // selectByCapacity returns the responsive follower with the lowest result of predictUtilization, or 0. It returns a

@@ -17,7 +17,7 @@ const (
 	// tailFactor converts a round trip, which every call pays, to a mean lateness with the same effect on the 99th
 	// percentile.
 	tailFactor = 16
-	// A successor's shards' executor must stay below maxUtilization, and it must offload less than maxOffloadRatio.
+	// A successor's shards' executor must stay below maxUtilization. With one thread, it must offload less than maxOffloadRatio.
 	maxUtilization, maxOffloadRatio = 0.7, 0.5
 )
 
@@ -31,13 +31,16 @@ type tenure struct {
 	bestAt time.Duration
 	// heldUntil is the time before which the shard does not return to its first replica.
 	heldUntil time.Duration
+	// hasMovedForLateness reports that selectByLateness has chosen a successor.
+	hasMovedForLateness bool
 }
 
 func (p *Planner) updateTenure(shard *topology.Group) {
 	t, home := p.tenures[shard.ID], shard.Replicas[0]
 	if t == nil || t.planCount+1 != p.planCount {
 		minLength := minTenure
-		if t != nil && p.now-t.startedAt < tenureResetTime {
+		// A first replica that lost the shard by a fault may still be late, and must then be able to pass it on.
+		if t != nil && p.now-t.startedAt < tenureResetTime && (home != p.self || t.hasMovedForLateness) {
 			minLength = min(2*t.minLength, maxTenure)
 		}
 		t = &tenure{startedAt: p.now, minLength: minLength, bestAt: p.now}
@@ -89,7 +92,8 @@ func (p *Planner) findBestFollower(shard *topology.Group, own *health.Report) (b
 			continue
 		}
 		report := p.monitor.FindReport(node)
-		hasCapacity := p.predictUtilization(own, report) <= maxUtilization && (report.IsLate || report.OffloadRatio < maxOffloadRatio)
+		hasBusyRoots := report.ShardThreadCount <= 1 && !report.IsLate && report.OffloadRatio >= maxOffloadRatio
+		hasCapacity := p.predictUtilization(own, report) <= maxUtilization && report.GetUtilization() <= health.MaxShardUtilization && !hasBusyRoots
 		if report.SlowCause == health.CauseNone && hasCapacity {
 			best, bestCost = node, cost
 		}
@@ -109,6 +113,6 @@ func (p *Planner) selectByLateness(shard *topology.Group, own *health.Report) id
 	}
 	// If the handover fails, the other shards have their turns before its repeat.
 	p.nextMoveAt = p.now + moveInterval
-	t.bestAt = p.nextMoveAt
+	t.bestAt, t.hasMovedForLateness = p.nextMoveAt, true
 	return best
 }

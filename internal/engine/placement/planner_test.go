@@ -137,11 +137,23 @@ func TestLatenessThatFollowsTheShardCausesFewMoves(t *testing.T) {
 	}
 }
 
+func TestFaultsDoNotLengthenTheTenure(t *testing.T) {
+	s := newTestShard(t, 10*time.Millisecond)
+	for faultIndex := range 3 {
+		s.reports[1].SlowCause = health.CauseProcessor
+		s.requireLeader(time.Second, 2, 2*faultIndex+1)
+		s.reports[1].SlowCause = health.CauseNone
+		s.requireLeader(time.Second, 1, 2*faultIndex+2)
+	}
+	s.setLateness(15, 3, 3)
+	s.requireLeader(minTenure, 2, 7)
+}
+
 func TestUnsuitableFollowerGetsNoShard(t *testing.T) {
 	for name, report := range map[string]health.Report{
 		"unknown lateness": {},
 		"slow":             {Lateness: time.Millisecond, SlowCause: health.CauseDisk},
-		"busy shards":      {Lateness: time.Millisecond, ShardUtilization: 0.75},
+		"busy shards":      {Lateness: time.Millisecond, ShardLoad: 0.75},
 		"busy processors":  {Lateness: time.Millisecond, ProcessorUtilization: 0.75},
 		"busy roots":       {Lateness: time.Millisecond, OffloadRatio: 0.8},
 	} {
@@ -154,6 +166,21 @@ func TestUnsuitableFollowerGetsNoShard(t *testing.T) {
 	}
 }
 
+func TestFollowerWithIdleThreadGetsShard(t *testing.T) {
+	for threadCount, expectedLeader := range map[int]ident.NodeID{1: 1, 3: 3} {
+		s := newTestShard(t, 10*time.Millisecond)
+		for _, node := range s.group.Replicas {
+			s.reports[node] = newReport(health.CauseNone, 0.45, 1000)
+			s.reports[node].ShardThreadCount = threadCount
+		}
+		s.setLateness(15, 15, 3)
+		s.reports[3].OffloadRatio = maxOffloadRatio
+		if s.runFor(time.Minute); s.leader != expectedLeader {
+			t.Errorf("with %d threads node %d leads, expected node %d", threadCount, s.leader, expectedLeader)
+		}
+	}
+}
+
 func TestDistantFollowerGetsNoShard(t *testing.T) {
 	s := newTestShard(t, 150*time.Millisecond)
 	s.setLateness(15, 3, 3)
@@ -161,7 +188,7 @@ func TestDistantFollowerGetsNoShard(t *testing.T) {
 }
 
 func newReport(cause health.Cause, utilization, rate float64) health.Report {
-	return health.Report{SlowCause: cause, ShardUtilization: utilization, ShardCallRate: rate}
+	return health.Report{SlowCause: cause, ShardUtilization: utilization, ShardLoad: utilization, ShardCallRate: rate}
 }
 
 func TestSlowNodeCountsTheSuccessorsLoad(t *testing.T) {
@@ -214,7 +241,7 @@ func TestLateNodeMovesOnlyShardsThatItsFollowerCanServe(t *testing.T) {
 	s := newTestShard(t, 10*time.Millisecond)
 	s.setLateness(15, 3, 3)
 	for _, node := range s.group.Replicas {
-		s.reports[node].ShardUtilization, s.reports[node].ShardCallRate = utilization, 10_000
+		s.reports[node].ShardLoad, s.reports[node].ShardCallRate = utilization, 10_000
 	}
 	var shards []*topology.Group
 	for id := range ident.GroupID(shardCount) {
@@ -229,8 +256,8 @@ func TestLateNodeMovesOnlyShardsThatItsFollowerCanServe(t *testing.T) {
 	}
 	for _, move := range moves {
 		target := &s.reports[move.Successor]
-		if target.ShardUtilization += utilization / shardCount; target.ShardUtilization > maxUtilization {
-			t.Errorf("%d moves raise the utilization of node %d to %.2f, above %.2f", len(moves), move.Successor, target.ShardUtilization, maxUtilization)
+		if target.ShardLoad += utilization / shardCount; target.ShardLoad > maxUtilization {
+			t.Errorf("%d moves raise the utilization of node %d to %.2f, above %.2f", len(moves), move.Successor, target.ShardLoad, maxUtilization)
 		}
 	}
 }
