@@ -342,6 +342,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
 - [A gap ended below the commits that it had lost](bug-gap-ends-below-lost-commits.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
+- [A late machine kept its shard beside idle cores](bug-late-machine-keeps-its-shard.md)
 - [A node that joined after a recovery waited for a lost node](bug-later-node-awaits-lost-node.md)
 - [A restarted node seemed to use 5.5 cores](bug-load-after-injected-crash.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
@@ -472,6 +473,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)
+- [A few requests took over 3 s after a kill at the peak rate](bug-revocation-limit-at-peak.md)
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)
 - [A recovery from a damaged log deleted the intact entries after the damage](bug-salvage-drops-later-entries.md)
 - [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)

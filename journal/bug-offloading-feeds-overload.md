@@ -25,7 +25,7 @@ A late node and its clients did the same without a queue of their own.
 - Each neighbour has a limit on its share. The limit falls while the neighbour is more overloaded than the sender, and the ratio is at most the sum of the targets' limits. Clients leave a late node only while that sum allows it.
 - A neighbour whose queue is under half of the node's own is a target, even if it is not idle. The limits make that safe.
 
-`TestOffloadingCausesNoOverloadNearCapacity` has these runs, at five times the costs above and 560 bookings a second, with seeds 1, 2 and 3:
+`TestOffloadingCausesNoOverloadNearCapacity` has five times the costs above and 545 bookings a second. 05db98d2 fails 7.9% of them. These runs have 560, which is nearly the capacity, and seeds 1, 2 and 3:
 
 | | goodput | booking p99, ms | failed bookings |
 | --- | --- | --- | --- |

@@ -126,7 +126,7 @@ func (e *Engine) initHealth(config *Config) {
 		Clock:              e.clock,
 		Logger:             e.logger,
 		IterationInterval:  maxAdvanceInterval,
-		IsSendingBulk:   func() bool { return e.links.IsSendingBulk() },
+		IsSendingBulk:      func() bool { return e.links.IsSendingBulk() },
 		IsDirect:           e.router.IsDirect,
 		ProcessorCount:     config.ProcessorCount,
 		HasSpareProcessors: e.hasSpareProcessors,

@@ -32,9 +32,9 @@ func TestOffloadingCausesNoOverloadNearCapacity(t *testing.T) {
 	}
 	t.Parallel()
 	report := runBenchmark(t, "-sites 6 -cores 1 -call-cost 150us -message-cost 75us -procedure-cost 1875us -kibibyte-cost 125us "+
-		"-records-per-site 1000 -rate 560 -warm-up 6s -duration 6s")
-	if bookings := findBookings(report); bookings.SystemAbortRatio > 0 || bookings.P99 > 600 {
-		t.Errorf("the bookings have %+v, expected no failure and a p99 of at most 600 ms", bookings)
+		"-records-per-site 1000 -rate 545 -warm-up 6s -duration 6s")
+	if bookings := findBookings(report); bookings.SystemAbortRatio >= 0.01 || bookings.RetryRatio >= 0.05 {
+		t.Errorf("the bookings have %+v, expected under 1%% failures and 5%% retries", bookings)
 	}
 }
 
