@@ -222,6 +222,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Overloaded relays collapsed](bug-126-relays-collapse-under-overload.md)
 - [A restart waited for a dead node without replicas](bug-127-restart-waits-for-dead-node.md)
 - [`status` was slow in a large cluster, and advised needless recoveries](bug-128-slow-status.md)
+- [`recover` froze a large cluster and could not send its plan](bug-129-recovery-plan-exceeds-request-limit.md)
 - [Two recoveries that could not see each other deleted a random side](bug-13-recover-on-both-sides.md)
 - [A change of the topology aborted relayed calls](bug-130-topology-change-aborts-calls.md)
 - [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)

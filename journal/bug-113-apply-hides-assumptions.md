@@ -23,8 +23,7 @@ The path for an unfinished plan did not check the flags.
 | Two voters, as in other groups | A power failure with one dead machine would set aside a third of all replicas. |
 | The search of an accepted loss | It reported every open intent and undelivered commit, so `--apply` on current disks would leave gaps under load. |
 
-**Open.** A shard cannot tell an incomplete intent on an old assumed disk from a complete one, so it reports no gap for that commit (`assumed-disk-hides-incomplete-intent`).
-`TestCommitFindsNoIntentOnAssumedDisk` shows it.
+**Later.** A shard cannot tell an incomplete intent on an old assumed disk from a complete one. That has [its own entry](bug-assumed-disk-hides-incomplete-intent.md).
 
 **Cost.** After `--apply` with an assumption, a shard aborts no intent until it has heard the coordinator's leader. With `--accept-loss`, more groups count as ones that may lose commits.
 The search cannot see an intent that lacks only a later call. The marks in the coordinator's log prove that loss before the plan.

@@ -18,6 +18,6 @@ The coordinators' records of losses depend on what the plan has inferred, and na
 but nothing bounds the readings of the lost nodes, and a jump expires the feed's changes.
 
 **Cost.** 17 bytes in each coordinator's checkpoint for each recovery. A client's first snapshot may wait 1 s for its refusal. In a recovered cluster a node allocates one more closure for each request.
-A cursor that is idle across a recovery and the later addition of a coordinator is refused without need. An explicit `afterTimestamp` or `minTimestamp` still names no generation.
+A cursor that is idle across a recovery and the later addition of a coordinator is refused without need. An explicit `afterTimestamp` or `minTimestamp` still names no generation, which [a step of the clock](bug-saved-timestamp-skips-new-commits.md) later made harmless.
 
 **Tests.** `TestCursorPassesRecoveredCommits` and `TestClientWaitsForLostTimestamp`, each with a mutant, and `generation.test.ts`.

@@ -5,8 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
+	"github.com/galloway-freight/fencetx/internal/cluster/recovery/fanout"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -15,6 +17,9 @@ import (
 
 // The plan has the highest number of groups and no token, so the node must read all of it and then refuse it.
 func TestLargeRecoveryPlanFitsAdminRequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector needs half a minute for the plan's JSON")
+	}
 	plan, random := &recovery.Plan{}, rand.New(rand.NewPCG(1, 1))
 	drawNode := func() ident.NodeID { return ident.NodeID(1 + random.IntN(3000)) }
 	for id := range ident.GroupID(topology.MaxGroupCount) {
@@ -25,7 +30,8 @@ func TestLargeRecoveryPlanFitsAdminRequest(t *testing.T) {
 			Losses: gap.PlannedLosses{{MinTerm: term, Causes: gap.AcceptedLoss, From: clock.Timestamp(random.Int64N(1e16))}}})
 	}
 	server := startServer(t, newLayout(t, false), 0)
-	err := server.broadcastRecoveryStep(t.Context(), []ident.NodeID{server.config.ID}, nil, recovery.Step{Plan: plan})[0].Err
+	_, err := server.newAdminClient(server.config.ID).RunRecoveryStep(t.Context(), &adminv1.RunRecoveryStepRequest{
+		Target: &adminv1.Target{ClusterId: server.config.Cluster.ID, Node: server.config.Name}, Step: fanout.EncodeStep(recovery.Step{Plan: plan})})
 	if err == nil || !strings.Contains(err.Error(), generation.ErrRefused.Error()) {
 		t.Errorf("the error is %v, expected %v", err, generation.ErrRefused)
 	}

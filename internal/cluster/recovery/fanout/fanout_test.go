@@ -126,11 +126,11 @@ func (c *modelCluster) recoverWithout(t testing.TB, lost ident.NodeID) (plan *re
 }
 
 func TestNodeExchangesStepWithEveryNode(t *testing.T) {
-	c := newModelCluster(t, 40, 4)
+	c := newModelCluster(t, 32, 3)
 	_, maxByteCount := c.recoverWithout(t, 1)
 	// The last node is a leaf, and the first delegate is lost.
 	leafByteCount := c.byteCounts[len(c.byteCounts)-1].Load()
-	if limit := 4 * branchCount * leafByteCount; maxByteCount > limit {
+	if limit := 3 * branchCount * leafByteCount; maxByteCount > limit {
 		t.Errorf("a node has exchanged %d bytes, and a leaf %d; expected at most %d", maxByteCount, leafByteCount, limit)
 	}
 }
