@@ -1,8 +1,8 @@
 package health
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -60,17 +60,27 @@ func (m *Monitor) SetTopology(layout *topology.Topology) {
 		}
 	}
 	// Equally near nodes are ordered from this one on, so that the nodes of a large site have different neighbours.
-	getOffset := func(node topology.Node) int { return (int(node.ID) - int(self.ID) + nodeCount) % nodeCount }
-	nodes := slices.SortedFunc(slices.Values(layout.Nodes), func(left, right topology.Node) int {
-		return cmp.Or(cmp.Compare(layout.GetRoundTrip(self.Site, left.Site), layout.GetRoundTrip(self.Site, right.Site)),
-			getOffset(left)-getOffset(right))
-	})
+	roundTrips := make([]time.Duration, len(layout.Sites))
+	for site := range roundTrips {
+		roundTrips[site] = layout.GetRoundTrip(self.Site, site)
+	}
+	getRoundTrip := func(node *topology.Node) time.Duration { return roundTrips[node.Site] }
+	// Each move of a replica repeats this on every node, so it sorts only the Raft peers and the nearest nodes.
+	var nodes []*topology.Node
+	for offset := 1; offset < nodeCount; offset++ {
+		node := &layout.Nodes[(int(self.ID)-1+offset)%nodeCount]
+		isNear := len(nodes) < nearestCount || getRoundTrip(node) < getRoundTrip(nodes[nearestCount-1])
+		if !node.IsRemoved && (isNear || isRaftPeer[node.ID]) {
+			index := sort.Search(len(nodes), func(index int) bool { return getRoundTrip(nodes[index]) > getRoundTrip(node) })
+			nodes = slices.Insert(nodes, index, node)
+		}
+	}
 	m.neighbours = nil
 	for _, node := range nodes {
-		if node.ID != self.ID && !node.IsRemoved && (len(m.neighbours) < nearestCount || isRaftPeer[node.ID]) {
+		if len(m.neighbours) < nearestCount || isRaftPeer[node.ID] {
 			m.getOrCreatePeer(node.ID)
 			m.neighbours = append(m.neighbours, neighbour{id: node.ID, coordinator: coordinators[node.ID], isRemote: node.Site != self.Site,
-				configuredRoundTrip: layout.GetRoundTrip(self.Site, node.Site)})
+				configuredRoundTrip: getRoundTrip(node)})
 		}
 	}
 }
