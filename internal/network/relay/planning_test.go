@@ -179,3 +179,14 @@ func TestRelaysMoveOnlyToLargerMachines(t *testing.T) {
 	n.runFor(time.Minute)
 	n.requireRelays(t, 11, 12, 9)
 }
+
+func TestAvoidedRelayIsNotReplacedBySmallerMachine(t *testing.T) {
+	n := buildPlannedNetwork(t)
+	for _, id := range firstRelays {
+		n.coreCounts[id], n.idleCores[id] = 2, 1
+	}
+	n.runFor(2 * time.Second)
+	n.isDropped = func(p packet) bool { return p.from == 7 && p.to > plannedSiteSize }
+	n.requireDelivery(t, sourceID, remoteID, 20*time.Second)
+	n.requireRelays(t, firstRelays...)
+}

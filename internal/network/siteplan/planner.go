@@ -53,6 +53,11 @@ func (o Observation) hasSpareCapacity() bool {
 	return !o.IsSilent && o.Delay <= maxDelay && (o.CoreCount == 0 || o.IdleCores >= 2*minIdleCores)
 }
 
+// isSmallerThan reports a machine with fewer cores than that of relay, and no more idle ones. Paths would avoid it too.
+func (o Observation) isSmallerThan(relay Observation) bool {
+	return o.CoreCount > 0 && o.CoreCount < relay.CoreCount && o.IdleCores <= relay.IdleCores
+}
+
 // compareCandidates orders the better candidate first. A coordinator's load grows with the relays', and so counts as one core.
 func compareCandidates(left, right Observation) int {
 	getScore := func(o Observation) float64 {
@@ -172,7 +177,7 @@ func (p *Planner) selectChange(now time.Duration, relays, candidates []Observati
 		return 0, 0, ""
 	}
 	best := candidates[spareIndex]
-	if index = slices.IndexFunc(relays, isExpired); index >= 0 {
+	if index = slices.IndexFunc(relays, func(o Observation) bool { return isExpired(o) && !best.isSmallerThan(o) }); index >= 0 {
 		return index, best.Node, "paths avoid a relay"
 	}
 	if p.strainedTime >= p.extendTimeout(growthDelay) {
