@@ -93,8 +93,9 @@ func (r *Router) runTimers(now time.Duration) {
 		r.selectPaths(now)
 	}
 	r.streams.Flush()
-	if r.leafTicker.Fire(now, leafPeriod) {
-		r.adaptLeafIntervals()
+	if r.adaptationTicker.Fire(now, adaptationPeriod) {
+		r.adaptIntervals(r.leaves)
+		r.adaptIntervals(r.partners)
 	}
 	if r.idleTicker.Fire(now, idlePeriod) {
 		r.closeIdleConnections()

@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// A relay's links to its leaves get one Config.BundleInterval for each leavesPerInterval loaded leaves.
-	leavesPerInterval = 13
-	// A leaf is loaded if it exchanges minLoadedBundles bundles of frames with the relay in one leafPeriod.
-	leafPeriod, minLoadedBundles = 500 * time.Millisecond, 20
+	// A relay's links to its leaves get one Config.BundleInterval for each hopsPerInterval loaded leaves, and those to its
+	// partners for each hopsPerInterval loaded partners.
+	hopsPerInterval = 13
+	// A hop is loaded if it exchanges minLoadedBundles bundles of frames with the relay in one adaptationPeriod.
+	adaptationPeriod, minLoadedBundles = 500 * time.Millisecond, 20
 	// A hop that is late by minBackoffLateness or more gets latenessPerInterval bundles in that time, but at least one in
 	// maxBackoffInterval.
 	minBackoffLateness, latenessPerInterval, maxBackoffInterval = 100 * time.Millisecond, 2, 200 * time.Millisecond
@@ -30,16 +31,17 @@ func (r *Router) listLeaves(plan siteplan.Plan) (leaves []*neighbour) {
 	return leaves
 }
 
-// adaptLeafIntervals bounds a relay's socket writes to and from its leaves, however many those are.
-func (r *Router) adaptLeafIntervals() {
+// adaptIntervals bounds a relay's socket writes to and from hops, however many of those are loaded. Sources that leave
+// their first paths load up to three times the usual partners.
+func (r *Router) adaptIntervals(hops []*neighbour) {
 	loadedCount := 0
-	for _, n := range r.leaves {
+	for _, n := range hops {
 		if n.bundleCount >= minLoadedBundles {
 			loadedCount++
 		}
 	}
-	interval := r.config.BundleInterval * time.Duration((loadedCount+leavesPerInterval-1)/leavesPerInterval)
-	for _, n := range r.leaves {
+	interval := r.config.BundleInterval * time.Duration((loadedCount+hopsPerInterval-1)/hopsPerInterval)
+	for _, n := range hops {
 		n.ownInterval, n.bundleCount = interval, 0
 	}
 }

@@ -35,7 +35,7 @@ type neighbour struct {
 
 	// ownInterval is the bundle interval that this node asks of the peer, and advertisedInterval the converse. Each may be 0.
 	ownInterval, advertisedInterval time.Duration
-	// bundleCount counts the bundles with envelopes, in both directions, for adaptLeafIntervals.
+	// bundleCount counts the bundles with envelopes, in both directions, for adaptIntervals.
 	bundleCount int
 	// isReserved holds from a successful ReserveBundle until the bundle leaves.
 	isReserved bool

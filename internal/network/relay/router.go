@@ -84,8 +84,8 @@ type Router struct {
 	candidates                 []*neighbour
 	planTicker, greetingTicker timer.Ticker
 
-	pathTicker, selectionTicker, queueTicker, leafTicker, idleTicker timer.Ticker
-	isWithdrawn                                                      bool
+	pathTicker, selectionTicker, queueTicker, adaptationTicker, idleTicker timer.Ticker
+	isWithdrawn                                                            bool
 	// forwardedUntil is pathTimeout after the last frame or reply to a path probe that this node has forwarded.
 	forwardedUntil time.Duration
 	// expeditedPacer counts the bundles that left early.
@@ -173,7 +173,7 @@ func (r *Router) adoptPlan() {
 		r.leaves = r.listLeaves(plan)
 	}
 	for _, n := range previous {
-		if !slices.Contains(r.leaves, n) {
+		if !slices.Contains(r.leaves, n) && !slices.Contains(r.partners, n) {
 			n.ownInterval = 0
 		}
 		if !n.isProbed && !n.isCandidate {

@@ -222,14 +222,38 @@ func TestFullRelayDropsOnlyTheFramesOfStalledHops(t *testing.T) {
 	n.requirePath(t, 0, 5, 11, otherDestinationID)
 }
 
+func TestRelayAdvertisesLongerIntervalToManyPartners(t *testing.T) {
+	sites := make([]topology.SiteSpec, hopsPerInterval+2)
+	for index := range sites {
+		sites[index] = topology.SiteSpec{Name: fmt.Sprint("site-", index), ShardCount: 1, CoordinatorCount: 1}
+		for number := range 6 {
+			sites[index].Nodes = append(sites[index].Nodes, fmt.Sprintf("node-%d-%d", index, number))
+		}
+	}
+	n := buildNetwork(t, sites)
+	relay := n.routers[n.routers[sourceID-1].getFirstHop(2*destinationID)-1]
+	self, partners := relay.config.Self, relay.partners
+	for loadedCount, expected := range map[int]time.Duration{hopsPerInterval: bundleInterval, len(partners): 2 * bundleInterval} {
+		for end := n.now + 4*adaptationPeriod; n.now < end; n.runFor(bundleInterval) {
+			for _, partner := range partners[:loadedCount] {
+				n.routers[partner.id-1].queueEnvelope(self, envelope{source: partner.id, destination: self})
+			}
+		}
+		partner := n.routers[partners[0].id-1]
+		if actual := partner.getInterval(partner.getNeighbour(self)); actual != expected {
+			t.Errorf("a partner's interval with %d loaded partners = %v, expected %v", loadedCount, actual, expected)
+		}
+	}
+}
+
 func TestRelayAdvertisesLongerIntervalToManyLeaves(t *testing.T) {
-	const nodeCount = leavesPerInterval + 6
+	const nodeCount = hopsPerInterval + 6
 	n := newNetwork(t, nodeCount)
 	destination := ident.NodeID(nodeCount + 5)
 	relay := n.routers[sourceID-1].getFirstHop(destination)
 	leaves := n.routers[relay-1].leaves
 	for loadedCount, expected := range map[int]time.Duration{2: bundleInterval, len(leaves): 2 * bundleInterval} {
-		for end := n.now + 4*leafPeriod; n.now < end; n.runFor(bundleInterval) {
+		for end := n.now + 4*adaptationPeriod; n.now < end; n.runFor(bundleInterval) {
 			for _, leaf := range leaves[:loadedCount] {
 				n.routers[leaf.id-1].queueEnvelope(relay, envelope{source: leaf.id, destination: relay})
 			}
