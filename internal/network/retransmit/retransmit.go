@@ -62,6 +62,8 @@ type stream struct {
 	needsRepeat  bool
 	// lastRepeated is the sequence number of the last frame that HandlePathChange has repeated.
 	lastRepeated uint64
+	// sentBase is that of the next frame to the peer, and receivedBase that of the next one from it.
+	sentBase, receivedBase trailerBase
 
 	// delivered is the sequence number of the last frame that the process peerProcess need not repeat.
 	peerProcess         uint32
@@ -79,7 +81,8 @@ type Set struct {
 	active        container.List[*stream]
 	retainedBytes int
 	ticker        timer.Ticker
-	buffer        []byte
+	// segment, delta and frame are buffers.
+	segment, delta, frame []byte
 }
 
 // NewSet returns a Set without streams.
@@ -106,7 +109,15 @@ func (s *Set) Send(peer ident.NodeID, frame []byte) {
 	st.retained.Push(retainedFrame{data: bytes.Clone(frame), sentAt: now})
 	s.retainedBytes += len(frame)
 	st.retainedBytes += len(frame)
-	s.transmitSegment(st, header{sequence: st.oldestRetained + uint64(st.retained.GetLength()-1)}, frame)
+	h := header{sequence: st.oldestRetained + uint64(st.retained.GetLength()-1)}
+	body, trailer := splitFrame(frame)
+	if h.isDelta = trailer != nil && len(body) <= maxDeltaBodyBytes && st.sentBase.precedes(h.sequence); h.isDelta {
+		s.delta = st.sentBase.appendDelta(s.delta[:0], body, trailer)
+		frame = s.delta
+	} else {
+		st.sentBase.setTrailer(h.sequence, trailer)
+	}
+	s.transmitSegment(st, h, frame)
 	if s.retainedBytes > maxRetainedBytes {
 		s.trimLargestStreams()
 	}
@@ -121,7 +132,7 @@ func (s *Set) trimLargestStreams() {
 				largest = st
 			}
 		}
-		s.releaseOldest(largest)
+		s.abandonOldest(largest)
 	}
 }
 
@@ -130,6 +141,12 @@ func (s *Set) releaseOldest(st *stream) {
 	s.retainedBytes -= byteCount
 	st.retainedBytes -= byteCount
 	st.oldestRetained++
+}
+
+// abandonOldest releases a frame that the peer may lack, so the next one is no delta.
+func (s *Set) abandonOldest(st *stream) {
+	s.releaseOldest(st)
+	st.sentBase.sequence = 0
 }
 
 // GetRetainedBytes returns the size of the frames that HandlePathChange would repeat.
@@ -152,8 +169,8 @@ func (s *Set) transmitSegment(st *stream, h header, frame []byte) {
 	h.sender, h.oldestRetained, h.round = s.config.Process, st.oldestRetained, st.round
 	h.receiver, h.acknowledged, h.gapRound = st.peerProcess, st.delivered, st.gapRound
 	st.acknowledgeAt, st.gapRound = 0, 0
-	s.buffer = appendSegment(s.buffer[:0], h, frame)
-	s.config.Transmit(st.peer, s.buffer)
+	s.segment = appendSegment(s.segment[:0], h, frame)
+	s.config.Transmit(st.peer, s.segment)
 }
 
 func (s *Set) repeatFrames(st *stream) {
@@ -181,12 +198,13 @@ func (s *Set) EndStream(peer ident.NodeID) {
 	if st := s.streams[peer]; st != nil && st.retained.GetLength() > 0 {
 		s.repeatFrames(st)
 		for st.retained.GetLength() > 0 {
-			s.releaseOldest(st)
+			s.abandonOldest(st)
 		}
 	}
 }
 
-// Receive returns the frame of segment, for which IsSegment holds, if that is the next one from peer.
+// Receive returns the frame of segment, for which IsSegment holds, if that is the next one from peer. Unless the frame
+// exceeds wire.MaxBorrowedBytes, it is valid only until the next call.
 func (s *Set) Receive(peer ident.NodeID, segment []byte) []byte {
 	h, frame, err := decodeSegment(segment)
 	if err != nil || h.oldestRetained == 0 {
@@ -200,17 +218,25 @@ func (s *Set) Receive(peer ident.NodeID, segment []byte) []byte {
 		return nil
 	}
 	if h.sender != st.peerProcess {
-		st.peerProcess, st.delivered = h.sender, 0
+		st.peerProcess, st.delivered, st.receivedBase.sequence = h.sender, 0, 0
 	}
 	st.delivered = max(st.delivered, h.oldestRetained-1)
 	st.acknowledgeAt = cmp.Or(st.acknowledgeAt, now+acknowledgementDelay)
-	if h.sequence > st.delivered+1 {
+	// A repeat is never a delta.
+	lacksBase := h.isDelta && h.sequence > st.delivered && !st.receivedBase.precedes(h.sequence)
+	if h.sequence > st.delivered+1 || lacksBase {
 		st.gapRound, st.acknowledgeAt = h.round, max(now, 1)
 	}
-	if h.sequence != st.delivered+1 {
+	if h.sequence != st.delivered+1 || lacksBase {
 		return nil
 	}
 	st.delivered++
+	if h.isDelta {
+		s.frame = st.receivedBase.appendFrame(s.frame[:0], frame)
+		return s.frame
+	}
+	_, trailer := splitFrame(frame)
+	st.receivedBase.setTrailer(h.sequence, trailer)
 	return frame
 }
 
@@ -232,7 +258,7 @@ func (s *Set) Flush() {
 	}
 	for st := range s.active.Iterate() {
 		for st.retained.GetLength() > 0 && s.hasExpired(st, now-st.retained.Get(0).sentAt) {
-			s.releaseOldest(st)
+			s.abandonOldest(st)
 		}
 		if st.needsRepeat {
 			s.repeatFrames(st)

@@ -2,6 +2,7 @@ package retransmit
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 )
@@ -20,6 +21,8 @@ type header struct {
 	round uint64
 	// isRepeat is only for measurements.
 	isRepeat bool
+	// isDelta reports that the frame is a result of appendDelta, whose base is the trailer of the previous frame.
+	isDelta bool
 	// The process receiver need not repeat its frames up to acknowledged.
 	receiver     uint32
 	acknowledged uint64
@@ -27,16 +30,38 @@ type header struct {
 	gapRound uint64
 }
 
+// The flags of a header. It omits a gapRound of 0 and a round of 1, and all that concerns a frame without flagFrame.
+const (
+	flagFrame = 1 << iota
+	flagRepeat
+	flagDelta
+	flagGapRound
+	flagRound
+)
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
 func appendSegment(buffer []byte, h header, frame []byte) []byte {
 	w := wire.Writer{Data: buffer}
+	flags := selectFlag(len(frame) > 0, flagFrame) | selectFlag(h.isRepeat, flagRepeat) | selectFlag(h.isDelta, flagDelta) |
+		selectFlag(h.gapRound != 0, flagGapRound) | selectFlag(len(frame) > 0 && h.round != 1, flagRound)
+	w.PutByte(flags)
 	w.PutFixed(uint64(h.sender)<<32 | uint64(h.receiver))
 	w.PutUint(h.oldestRetained)
 	w.PutUint(h.acknowledged)
-	w.PutUint(h.gapRound)
-	if len(frame) > 0 {
+	if flags&flagGapRound != 0 {
+		w.PutUint(h.gapRound)
+	}
+	if flags&flagFrame != 0 {
 		w.PutUint(h.sequence - h.oldestRetained)
+	}
+	if flags&flagRound != 0 {
 		w.PutUint(h.round)
-		w.PutBool(h.isRepeat)
 	}
 	return binary.LittleEndian.AppendUint32(append(w.Data, frame...), segmentMarker)
 }
@@ -48,16 +73,23 @@ func IsSegment(data []byte) bool {
 
 func decodeSegment(segment []byte) (h header, frame []byte, err error) {
 	r := wire.Reader{Data: segment[:len(segment)-markerBytes]}
-	processes := r.GetFixed()
-	h = header{sender: uint32(processes >> 32), receiver: uint32(processes),
-		oldestRetained: r.GetUint(), acknowledged: r.GetUint(), gapRound: r.GetUint()}
-	if r.HasMore() {
-		h.sequence, h.round, h.isRepeat = h.oldestRetained+r.GetUint(), r.GetUint(), r.GetBool()
+	flags, processes := r.GetByte(), r.GetFixed()
+	h = header{sender: uint32(processes >> 32), receiver: uint32(processes), oldestRetained: r.GetUint(), acknowledged: r.GetUint(),
+		round: 1, isRepeat: flags&flagRepeat != 0, isDelta: flags&flagDelta != 0}
+	if flags&flagGapRound != 0 {
+		h.gapRound = r.GetUint()
+	}
+	if flags&flagFrame != 0 {
+		h.sequence = h.oldestRetained + r.GetUint()
+	}
+	if flags&flagRound != 0 {
+		h.round = r.GetUint()
 	}
 	return h, r.Data, r.Err
 }
 
 // GetNewFrame returns the frame in data, which is a segment or itself a frame. It is empty for an acknowledgement or a repeat.
+// The trailer of a delta stays encoded.
 func GetNewFrame(data []byte) []byte {
 	if !IsSegment(data) {
 		return data
@@ -65,6 +97,11 @@ func GetNewFrame(data []byte) []byte {
 	h, frame, _ := decodeSegment(data)
 	if h.isRepeat {
 		return nil
+	}
+	if h.isDelta {
+		r := wire.Reader{Data: frame}
+		body := r.GetBytes()
+		return binary.LittleEndian.AppendUint32(slices.Concat(body, r.Data), uint32(len(body)))
 	}
 	return frame
 }
