@@ -109,8 +109,9 @@ type Leader struct {
 	// dirty has the streams with something to send, and unclosed those that wait for an entry.
 	dirty, unclosed container.List[*stream]
 	// recentUntil is the highest stream.recentUntil. Before that time, hasNewEntry makes sendClosedTimestamps due.
-	recentUntil                   time.Duration
-	multicast                     multicast
+	recentUntil time.Duration
+	// multicasts is indexed by site.
+	multicasts                    []multicast
 	hasNewEntry                   bool
 	inspectionTicker, roundTicker timer.Ticker
 	unsentRounds                  container.Queue[*cohort]

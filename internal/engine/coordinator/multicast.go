@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -16,7 +17,6 @@ const closingPeriod = time.Second
 type multicast struct {
 	// message has no ShardMask until a shard is added.
 	message protocol.Outcomes
-	site    int
 	leaders []ident.NodeID
 	// lowestClosed is the lowest stream.sentClosed of the shards. One of them would take a higher From for a loss.
 	lowestClosed clock.Timestamp
@@ -36,32 +36,36 @@ func (l *Leader) sendClosedTimestamps() {
 		leader := l.env.Routes.GetLeader(s.shard)
 		if now-s.closedAt >= l.env.Gate.GetPeriodicInterval(leader) {
 			l.addToMulticast(s, leader)
-			s.sentClosed, s.closedAt = l.multicast.message.Closed, now
+			s.closedAt = now
 		}
 	}
-	l.sendMulticast()
+	for site := range l.multicasts {
+		l.sendMulticast(&l.multicasts[site])
+	}
 }
 
-// addToMulticast first sends the multicast if the shard of s, whose ID is above those of the others, cannot share it.
+// addToMulticast first sends the multicast for the site of leader if the shard of s cannot share it. The ID of that
+// shard is above those of the others.
 func (l *Leader) addToMulticast(s *stream, leader ident.NodeID) {
-	m, site, from := &l.multicast, l.env.Topology.GetNode(leader).Site, l.replica.getLastCommitBound(s.shard)
-	if site != m.site || s.shard-m.message.Shard >= protocol.MaxMaskedShardCount ||
-		max(from, m.message.From) > min(s.sentClosed, m.lowestClosed) {
-		l.sendMulticast()
+	site := l.env.Topology.GetNode(leader).Site
+	l.multicasts = container.Extend(l.multicasts, site+1)
+	m, from := &l.multicasts[site], l.replica.getLastCommitBound(s.shard)
+	if s.shard-m.message.Shard >= protocol.MaxMaskedShardCount || max(from, m.message.From) > min(s.sentClosed, m.lowestClosed) {
+		l.sendMulticast(m)
 	}
 	if m.message.ShardMask == 0 {
-		*m = multicast{message: l.replica.newOutcomes(s.shard), site: site, leaders: m.leaders[:0], lowestClosed: s.sentClosed}
+		*m = multicast{message: l.replica.newOutcomes(s.shard), leaders: m.leaders[:0], lowestClosed: s.sentClosed}
 		m.message.Batching = protocol.BatchingOnly
 	}
 	m.message.ShardMask |= 1 << (s.shard - m.message.Shard)
 	m.message.From, m.lowestClosed = max(m.message.From, from), min(m.lowestClosed, s.sentClosed)
+	s.sentClosed = m.message.Closed
 	if !slices.Contains(m.leaders, leader) {
 		m.leaders = append(m.leaders, leader)
 	}
 }
 
-func (l *Leader) sendMulticast() {
-	m := &l.multicast
+func (l *Leader) sendMulticast(m *multicast) {
 	for _, leader := range m.leaders {
 		l.env.Links.Send(leader, &m.message)
 	}
