@@ -122,6 +122,7 @@ the choice.
 - [A model and a sweep for the plans of a recovery](recovery-model-and-sweep.md)
 - [Relays that change at run time](relay-planning.md)
 - [Relays against direct connections](relaying.md)
+- [What relays cost on 480 machines](relays-on-480-machines.md)
 - [The cost of the fixes since 4d098ff](release-comparison.md)
 - [The release on forty machines](release-runs-on-forty-machines.md)
 - [Runs of the release on one machine](release-runs-on-one-machine.md)

@@ -34,6 +34,9 @@ A hop batch encodes consecutive elements with the same message and path as one e
 
 The first version passed the message to all executors of a node, which raised the modelled CPU from 5.12 to 5.48 ms a booking. With only the executors that lead a shard it is 5.10 ms.
 
+On 480 real machines, coordinators sent about twice the expected elements. Many shards were led at a neighbouring site, and the first version began a new message at each change of the site. It now keeps one open for each site.
+That was not measured by itself.
+
 ## What remains
 
 The last hop still has one copy for each pair, because each shard needs each coordinator's timestamp. A lost copy now causes an inquiry if any shard of the site had a commit in that entry.
