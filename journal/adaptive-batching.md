@@ -67,3 +67,33 @@ An entry took the same 13.3 ms from proposal to commit as before both changes. W
 
 A frame costs both ends, and an entry all three replicas. So each node puts one flag into its health report, and an interval is short only if every node that pays for it has the flag.
 The [manual](../docs/operations/scaling.md#intervals) has the thresholds. A node that exceeds one returns to the long intervals within 0.5 s, and keeps them for at least 2 s.
+
+## Result
+
+Real processes with `GOMAXPROCS=4` on one quiet 32-core machine, 7 s after a warm-up of 6 s. The parent and this change ran alternately, three times each, and every final state was verified. `uneven` ran without exhausted records.
+
+| run | build | booking p50 | booking p99 | quote p50 / p99 | cancel p50 | node CPU a booking, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mix`, 16 sites, 16,000/s | before | 126, 125, 126 | 147, 145, 146 | 144 / 166 | 189 | 0.64, 0.50, 0.57 |
+| | after | 117, 116, 116 | 133, 132, 132 | 131 / 151 | 171 | 0.65, 0.62, 0.64 |
+| `uneven`, 12 sites, 14,000/s | before | 125, 126, 126 | 148, 148, 147 | 140 / 164 | 184 | 0.47, 0.46, 0.45 |
+| | after | 117, 117, 117 | 135, 133, 136 | 129 / 152 | 166 | 0.54, 0.52, 0.53 |
+| `mix`, 6 sites on 8 cores, 40,000/s | before | 152, 149, 146 | 231, 238, 254 | 160 / 259 | 207 | 0.17, 0.17, 0.17 |
+| | after | 139, 137, 134 | 202, 215, 166 | 147 / 203 | 187 | 0.16, 0.16, 0.16 |
+
+Quotes and cancels are the median run. With headroom, a booking costs 12 to 16% more CPU, 7 to 9% more bytes between nodes and 17% more bytes to disks.
+The last pair is nearly saturated, and its equal bytes between nodes show that it kept the long intervals. We do not know why it is faster, and claim only that it is no worse.
+
+In `loadbench` with 16 sites, one run each:
+
+| case | before | after |
+| --- | --- | --- |
+| Saturated executors (`-rate 24000 -procedure-cost 600us`): goodput, CPU | 21,671, 1.82 ms | the same |
+| `uneven` with `-uneven-machines 1`: booking p50 / p99 | 150 / 278 | 146 / 273 |
+| `mix` with `-uneven-machines 1 -pause-threads` | 194 / 371 | 194 / 399 |
+
+So shorter intervals do nothing for a tail that pauses cause. Those runs still judged the disk by its mean sync, which each pause raised, so most nodes had no headroom.
+
+## What stands in the way
+
+On the quiet machine a booking takes 116 ms against a limit of 110. On the 40 machines, the tail comes from [garbage collections on busy hosts](garbage-collection.md#collections-on-busy-hosts).

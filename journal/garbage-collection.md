@@ -60,3 +60,16 @@ runs have `GOGC=off`. The primary must not: with it, one stopped responding whil
 | --- | --- |
 | Start a cycle by lowering `GOGC` for a moment, to avoid the sweep that `runtime.GC` does itself | A goroutine that allocates in that moment would have to mark the whole heap. |
 | Encode a checkpoint's open transactions off the loop | With 75,000 holders it takes about 23 ms. `long-bookings` meets its goal without it. |
+
+## Collections on busy hosts
+
+On 40 machines of 8 cores, `mix` at 62,000 a second had a p99 of 291 ms. Most seconds had 100 to 300 bookings above 250 ms, which meets the service level. Three quarters of the late bookings fell in 12 of the 45 seconds, in which most nodes collected.
+All three loop iterations above 150 ms in that period ended within 0.1 s of their node's collection, on hosts that withheld 2.4 to 4.8 cores. The runtime's own pauses were at most 16 ms.
+
+A collection needs only about 0.2 s of CPU, but it runs a thread on every idle processor, and each of its steps waits for the slowest of them. We traced 14 collections of nodes that shared 6 cores with 9 spinning processes.
+Loops and executors waited 8 to 28 ms at a time, for several causes: a descheduled marker that had suspended them to scan their stack, a mark assist, a stop of the world, or a core. No single cause dominated.
+
+| option | result |
+| --- | --- |
+| `GOMAXPROCS` 4 in place of 7 during a collection | In that set-up with a collection every 1.5 s, the p99 was 143, 188 and 807 ms against 140, 111 and 165, on a noisy machine. Dropped. |
+| No markers on idle processors | Go 1.26 omits them only in the collection that it starts itself after two minutes. |
