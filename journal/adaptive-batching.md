@@ -96,4 +96,4 @@ So shorter intervals do nothing for a tail that pauses cause. Those runs still j
 
 ## What stands in the way
 
-On the quiet machine a booking takes 116 ms against a limit of 110. On the 40 machines, the tail comes from [garbage collections on busy hosts](garbage-collection.md#collections-on-busy-hosts).
+On the quiet machine a booking takes 116 ms against a limit of 110. On the 40 machines, the tail comes from leaders whose host withholds processors, and two fifths of it from [garbage collections on such hosts](garbage-collection.md#collections-on-busy-hosts).

@@ -63,7 +63,8 @@ runs have `GOGC=off`. The primary must not: with it, one stopped responding whil
 
 ## Collections on busy hosts
 
-On 40 machines of 8 cores, `mix` at 62,000 a second had a p99 of 291 ms. Most seconds had 100 to 300 bookings above 250 ms, which meets the service level. Three quarters of the late bookings fell in 12 of the 45 seconds, in which most nodes collected.
+On 40 machines of 8 cores, `mix` at 62,000 a second had a p99 of 291 ms. Most seconds had 100 to 300 bookings above 250 ms, which meets the service level. Of 69,000 late bookings, 28,000 fell in seven seconds in which nodes on busy hosts collected.
+We first blamed collections for 27,000 more, but in those three seconds a shard leader's host withheld 4.6 cores. Five other seconds with 14 collections had no excess.
 All three loop iterations above 150 ms in that period ended within 0.1 s of their node's collection, on hosts that withheld 2.4 to 4.8 cores. The runtime's own pauses were at most 16 ms.
 
 A collection needs only about 0.2 s of CPU, but it runs a thread on every idle processor, and each of its steps waits for the slowest of them. We traced 14 collections of nodes that shared 6 cores with 9 spinning processes.

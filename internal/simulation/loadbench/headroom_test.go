@@ -12,6 +12,9 @@ const loadedCluster = "-sites 8 -rate 1000 -warm-up 1200ms -duration 500ms -veri
 // runWithHeadroom hides the load of the first unknownCount machines, which then have no headroom.
 func runWithHeadroom(t *testing.T, arguments string, unknownCount int) *Report {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("simulates thousands of transactions in several clusters")
+	}
 	config := parseConfig(t, loadedCluster+" "+arguments)
 	simulated, err := newCluster(config)
 	if err != nil {
