@@ -58,6 +58,7 @@ func (e *Engine) monitorHealth() {
 	}
 	load.RootBusyTime = e.measureLongestBusyTime(e.rootPorts)
 	load.BusiestShardTime, load.TotalBusyTime = e.measureLongestBusyTime(e.portsByKind[kindShard]), e.sumBusyTimes()
+	e.health.SetHasRelays(e.router.HasRelays())
 	e.health.EndWindow(load)
 	e.updateHeadroom()
 	if !e.settings.IsPlacementFixed {

@@ -12,6 +12,9 @@ const (
 	minLateness = 100 * time.Microsecond
 	// lateHoldTime is how long a node stays late after it was last worse than its neighbours.
 	lateHoldTime = 10 * time.Second
+	// relayLateness stands for the waits of a call at its relays, which no move shortens. Without it, differences that the
+	// load itself causes move work onto machines that are as busy (journal/relays-on-480-machines.md).
+	relayLateness = 16 * time.Millisecond
 )
 
 // IsMuchLater reports that lateness exceeds reference by more than the noise of their measurement, so that work should
@@ -41,6 +44,13 @@ func (l *latenessMeter) addWindow(delay, length time.Duration) time.Duration {
 	return max(l.mean, minLateness)
 }
 
+// SetHasRelays states whether the node reaches any site through relays.
+func (m *Monitor) SetHasRelays(hasRelays bool) {
+	if m.report.SharedLateness = 0; hasRelays {
+		m.report.SharedLateness = relayLateness
+	}
+}
+
 func (m *Monitor) computeTypicalLateness() time.Duration {
 	return m.computeTypicalDelay(func(r *Report) time.Duration { return r.Lateness })
 }
@@ -57,7 +67,8 @@ func (m *Monitor) updateLateness(processorDelay, networkDelay, diskDelay time.Du
 	}
 	// A pause of the loop also lengthens the round trips.
 	report.Lateness = m.lateness.addWindow(max(processorDelay, networkDelay)+diskDelay, m.window.length)
-	isLate := IsMuchLater(report.Lateness, typical) || report.IsLate && IsLater(report.Lateness, typical)
+	own, reference := report.Lateness+report.SharedLateness, typical+report.SharedLateness
+	isLate := IsMuchLater(own, reference) || report.IsLate && IsLater(own, reference)
 	// Busy neighbours could not take the node's transactions.
 	areNeighboursBusy := m.computeTypicalDelay(func(r *Report) time.Duration { return r.Delays[CauseOverload] }) >= busyDelay
 	switch {

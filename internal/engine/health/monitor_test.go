@@ -59,6 +59,17 @@ func TestLateNodeIsAvoidedUntilItEqualsItsNeighbours(t *testing.T) {
 	}
 }
 
+func TestNodeBehindRelaysIsLateOnlyByLargerMargin(t *testing.T) {
+	m, usual := newTestMonitor(), Report{Lateness: 2 * time.Millisecond}
+	m.SetHasRelays(true)
+	if runWindows(m, usual, 8*time.Millisecond, time.Minute); m.report.IsLate {
+		t.Errorf("with a delay of 8 ms the report is %+v", m.report)
+	}
+	if runWindows(m, usual, 20*time.Millisecond, time.Minute); !m.report.IsLate {
+		t.Errorf("with a delay of 20 ms the report is %+v", m.report)
+	}
+}
+
 func TestNodeIsNotLateWithoutBetterNeighbours(t *testing.T) {
 	for name, report := range map[string]Report{
 		"unknown": {},

@@ -46,6 +46,8 @@ type Report struct {
 	// Lateness is the mean wait of a message for the node's loop, network and disk over many seconds, or 0 if that is
 	// not yet known. A pause counts with the square of its length.
 	Lateness time.Duration
+	// SharedLateness is what a call meets whichever node it goes to. Both sides of a comparison include it. It is not encoded.
+	SharedLateness time.Duration
 	// IsLate reports a Lateness that is much above the neighbours'.
 	IsLate bool
 	// HoldsShard reports that the node keeps a shard from its first replica, which is later.

@@ -66,7 +66,7 @@ func (p *Planner) computeCost(shard *topology.Group, leader ident.NodeID) time.D
 		return 0
 	}
 	distance := p.getRoundTrip(home, leader) + p.getQuorumRoundTrip(shard, leader) - p.getQuorumRoundTrip(shard, home)
-	return report.Lateness + max(distance, 0)/tailFactor
+	return report.Lateness + p.monitor.FindReport(p.self).SharedLateness + max(distance, 0)/tailFactor
 }
 
 func (p *Planner) getRoundTrip(from, to ident.NodeID) time.Duration {

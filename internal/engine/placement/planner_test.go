@@ -98,6 +98,17 @@ func TestShardMovesToBestReplicaAndReturns(t *testing.T) {
 	s.requireLeader(time.Minute, 1, 2)
 }
 
+func TestSharedLatenessRaisesTheMarginOfMoves(t *testing.T) {
+	s := newTestShard(t, 10*time.Millisecond)
+	for node := range s.reports {
+		s.reports[node].SharedLateness = 16 * time.Millisecond
+	}
+	s.setLateness(12, 5, 2)
+	s.requireLeader(time.Minute, 1, 0)
+	s.setLateness(20)
+	s.requireLeader(time.Minute, 3, 1)
+}
+
 func TestSaturatedLeaderReturnsShard(t *testing.T) {
 	s := newTestShard(t, 10*time.Millisecond)
 	s.setLateness(15, 15, 3)
