@@ -94,8 +94,7 @@ func (r *Router) runTimers(now time.Duration) {
 	}
 	r.streams.Flush()
 	if r.adaptationTicker.Fire(now, adaptationPeriod) {
-		r.adaptIntervals(r.leaves)
-		r.adaptIntervals(r.partners)
+		r.adaptIntervals()
 	}
 	if r.idleTicker.Fire(now, idlePeriod) {
 		r.closeIdleConnections()

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// A relay's links to its leaves get one Config.BundleInterval for each hopsPerInterval loaded leaves, and those to its
-	// partners for each hopsPerInterval loaded partners.
-	hopsPerInterval = 13
+	// A relay's links to its leaves and partners get one Config.BundleInterval for each hopsPerInterval loaded ones.
+	hopsPerInterval = 18
 	// A hop is loaded if it exchanges minLoadedBundles bundles of frames with the relay in one adaptationPeriod.
 	adaptationPeriod, minLoadedBundles = 500 * time.Millisecond, 20
 	// A hop that is late by minBackoffLateness or more gets latenessPerInterval bundles in that time, but at least one in
@@ -31,10 +30,10 @@ func (r *Router) listLeaves(plan siteplan.Plan) (leaves []*neighbour) {
 	return leaves
 }
 
-// adaptIntervals bounds a relay's socket writes to and from hops, however many of those are loaded. Sources that leave
-// their first paths load up to three times the usual partners.
-func (r *Router) adaptIntervals(hops []*neighbour) {
-	loadedCount := 0
+// adaptIntervals bounds a relay's socket writes to and from its leaves and partners, however many are loaded. Sources that
+// leave their first paths load up to three times the usual partners.
+func (r *Router) adaptIntervals() {
+	hops, loadedCount := slices.Concat(r.leaves, r.partners), 0
 	for _, n := range hops {
 		if n.bundleCount >= minLoadedBundles {
 			loadedCount++
