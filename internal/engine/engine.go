@@ -120,7 +120,9 @@ type Engine struct {
 
 	links  *link.Set
 	router *relay.Router
-	host   *consensus.Host
+	// hasRelays is the result of router.HasRelays at the end of the last window of health.
+	hasRelays bool
+	host      *consensus.Host
 	assignment
 	machines []*machine
 	rounds   proposalRounds

@@ -58,7 +58,8 @@ func (e *Engine) monitorHealth() {
 	}
 	load.RootBusyTime = e.measureLongestBusyTime(e.rootPorts)
 	load.BusiestShardTime, load.TotalBusyTime = e.measureLongestBusyTime(e.portsByKind[kindShard]), e.sumBusyTimes()
-	e.health.SetHasRelays(e.router.HasRelays())
+	e.hasRelays = e.router.HasRelays()
+	e.health.SetHasRelays(e.hasRelays)
 	e.health.EndWindow(load)
 	e.updateHeadroom()
 	if !e.settings.IsPlacementFixed {

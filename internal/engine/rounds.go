@@ -30,8 +30,9 @@ func (e *Engine) getRoundDelay(limit time.Duration) time.Duration {
 	switch r := &e.rounds; {
 	case !r.isUsed:
 		return limit
-	case !e.host.IsReplicating():
-		// With no entry in flight, the commit latency already limits the rate.
+	case !e.host.IsReplicating() && !e.hasRelays:
+		// With no entry in flight, the commit latency already limits the rate. Behind relays that is too high, because
+		// each entry also sends closed timestamps to all sites.
 		return 0
 	default:
 		return min(limit, r.pacer.GetDelay(e.clock.GetElapsed(), r.interval))
