@@ -1,6 +1,7 @@
 # What relays cost on 480 machines
 
-**Decisions:** a relay bounds its socket writes to its partners, a relayed frame's trailer is a delta, and no smaller machine replaces an avoided relay.
+**Decisions:** behind relays, work moves for lateness only by a larger margin, and nodes keep their proposal interval. A relay bounds its socket writes,
+a relayed frame's trailer is a delta, and no smaller machine replaces an avoided relay.
 
 ## The work at 60,000 bookings a second
 
@@ -18,12 +19,36 @@
 
 | each second | relay | coordinator |
 | --- | --- | --- |
-| Socket writes and reads | 3,800 and 4,200 | about 1,200 of each |
+| Socket writes and reads | 3,800 and 4,200 | about 1,000 of each |
 | Frames | 55,000 forwarded | 14,000 sent and 14,000 received |
 | Other work | 14 MB each way | 500 bookings and 500 quotes |
 
 The frames, the bytes and the coordinator's column are computed. On [the real machines](runs-on-480-machines.md) at 9,000 a second, a relay's loop was busy for 0.31 of the time and got 0.21 cores. At 60,000 those were 0.59 and 0.26.
-The tunnel runs in the difference. So one thread can make about 7,000 writes a second, and the limit is that thread, not the two cores. Forwarding itself took 3.5% of a relay's profile, and growing buffers no longer showed.
+The tunnel and the host take the difference, and the limit is that one thread, not the two cores. Forwarding itself took 3.5% of a relay's profile, and growing buffers no longer showed.
+
+## The fall after 7 seconds
+
+At 20,000 a second, 95% of the real bookings were timely for 7 s. Then almost none were, and the cluster did not recover. We first blamed the balancer, which starts after a minute, and then a simultaneous garbage collection.
+But the balancer had made no move, and `loadbench` showed the same fall in the same second:
+
+```sh
+go run ./internal/simulation/cmd/loadbench -sites 5 -machines 9 -nodes 3 -cores 1 -write-cost 170us -procedure-cost 500us -message-cost 10us \
+  -call-cost 30us -rate 2500 -warm-up 0s -duration 16s -records-per-site 2000 -verify=false -uneven-machines 1 -seed 2
+```
+
+Where three nodes share a core, the load causes a few milliseconds of lateness, and a node's average needs some seconds to show them. Shards then moved to machines that already led one, and late coordinators passed on all their transactions.
+Behind relays, both sides of each comparison now include 16 ms for the waits that no move shortens. That raises the margin from 2 to 10 ms.
+
+| shared lateness | goodput | booking p50 / p99, ms | retried | leader changes |
+| --- | --- | --- | --- | --- |
+| None | 2,253 | 368 / 2,628 | 17% | 16 |
+| 16 ms, only for new transactions | 2,359 | 262 / 909 | 0.8% | 16 |
+| 16 ms, only for shards | 2,377 | 298 / 1,351 | 7% | 0 |
+| 8 ms | 2,416 | 234 / 442 | 0 | 3 |
+| **16 ms** | 2,414 | 235 / **429** | 0 | 1 |
+
+It has a cost where moves help. On 45 lightly loaded machines of two cores with one node each, p99 rose from 283 to 299 ms, and that of quotes from 343 to 387 ms.
+A better rule would ask whether the target's machine has idle cores, but a node's report has only its own threads.
 
 ## Changes
 
@@ -34,6 +59,8 @@ All figures are from one run of `loadbench`, unless stated.
 | [One closed timestamp for each site](closed-timestamps-for-each-site.md) | 6 sites of 12 machines | 49 elements a booking | 12 |
 | A flush checks one waiting link for each hop | 16 sites of 6, 12,000/s; the profile of the simulation | 5.5 s in `Set.Flush` without its frames | 3.7 s |
 | **A bound on the writes to partners** | 30 sites of 5 uneven machines, 200 µs a write, 3,000/s | 2,678 writes a second; p99 777 ms, and 1,376 for quotes | 2,012; **467** and **792** |
+| One bound for leaves and partners, of 18 hops | 20 sites of 10 uneven machines, 170 µs a write, 4,000/s | 18.2 ms of CPU a booking; p99 419 ms | 17.6; 415 |
+| The proposal interval also applies without an entry in flight | The same | 17.6; 415 | 16.8; 429 |
 | Trailers as deltas | 8 sites of 8, 2,500/s | 19,490 bytes a booking | 16,577 |
 | No sort of all nodes for a new descriptor | 1,440 real nodes | 1.7% of their processor time | not measured |
 
@@ -52,7 +79,6 @@ All figures are from one run of `loadbench`, unless stated.
 | Closed timestamps become rarer only above 90 ms of queueing | 460, 754 |
 | None (20 sites of 8 on one core, 110 µs a write) | 366, 542; 13.3 ms of CPU a booking |
 | Bundles every 20 ms | 376, 610; 11.2 ms |
-| The proposal interval also applies without an entry in flight | 368, 543; 12.6 ms |
 
 ## What stands in the way
 
