@@ -52,7 +52,7 @@ func iterateOperations(c *Call) iter.Seq2[int, protocol.Operation] {
 
 func (d *scarceDecrease) isOversubscribed() bool { return d.counter.contenderRatio < 1 }
 
-// planScarceBatch returns nil if all calls start at once. A retry always does, in case its procedure needs the result of each step.
+// planScarceBatch returns nil if all calls start at once.
 func (a *Activity) planScarceBatch(ctx context.Context, calls []Call, results []Result, decreases []scarceDecrease) *scarceBatch {
 	t := a.tree
 	if len(t.runtime.scarceCounters) == 0 || t.flags&(protocol.CallSnapshot|protocol.CallInteractive) != 0 || t.isSerial() || a.isHedged {
@@ -62,7 +62,7 @@ func (a *Activity) planScarceBatch(ctx context.Context, calls []Call, results []
 		return a.planIncreases(ctx, calls, results)
 	}
 	isOversubscribed := slices.ContainsFunc(decreases, func(d scarceDecrease) bool { return d.isOversubscribed() })
-	if !isOversubscribed || t.root.isRetry || a.hasRequiredFailure() {
+	if !isOversubscribed || a.hasRequiredFailure() {
 		return nil
 	}
 	b := &scarceBatch{activity: a, ctx: ctx, calls: calls, results: results, classes: make([]callClass, len(calls)), decreases: decreases}
@@ -113,12 +113,14 @@ func (t *tree) canProbe(call *Call, operation *protocol.Operation) bool {
 func (b *scarceBatch) runRounds() {
 	a := b.activity
 	a.blockedCount++
-	if isContender := len(b.decreases) == 0 || a.tree.drawContention(b.decreases); isContender {
+	// A retry sends every call, in case its procedure needs the result of each step.
+	mayOmitCalls := len(b.decreases) > 0 && !a.tree.root.isRetry
+	if isContender := !mayOmitCalls || a.tree.drawContention(b.decreases); isContender {
 		b.runClasses(classDecrease)
 	} else {
 		b.followProbes()
 	}
-	if len(b.decreases) > 0 && a.hasRequiredFailure() {
+	if mayOmitCalls && a.hasRequiredFailure() {
 		b.failUnsentCalls(errWithdrawn)
 	} else {
 		b.runClasses(classScarce)
