@@ -86,6 +86,7 @@ the choice.
 - [An independent check of the release](independent-check-of-the-release.md)
 - [Independent check](independent-check.md)
 - [Queued effects, assertions and poison](invariants.md)
+- [Late epochs of sold-out records](late-epochs.md)
 - [Overloaded relays must be able to catch up](late-paths.md)
 - [Late and unannounced work of a client](late-work-of-a-client.md)
 - [Placing leaders and transactions by measured lateness](leader-placement.md)

@@ -237,3 +237,60 @@ func TestWaitingRefundStaysPending(t *testing.T) {
 		t.Fatal("the decrement of the empty x is undecided while a batch that refunds it waits for y")
 	}
 }
+
+// startDecrease starts a batch that takes amount from x.
+func (a *actor) startDecrease(amount int64) *result {
+	return a.startBatch(func(r record) protocol.Operation {
+		operation := r.newRequiredDecrement()
+		operation.Delta = -amount
+		return operation
+	}, x)
+}
+
+// startUnequalFollowers returns the results of two followers of the same probes, for 1 and 2 units of x. holder has its only unit.
+func (s *scenario) startUnequalFollowers() (holder, largeBuyer *actor, small, large *result) {
+	s.t.Helper()
+	holder, largeBuyer = s.beginStockHolder(), s.beginRoot(nodeA)
+	small = s.beginRoot(nodeA).startDecrease(1)
+	large = largeBuyer.startDecrease(2)
+	s.runFor(epochs.GetRound())
+	return holder, largeBuyer, small, large
+}
+
+func TestSmallFollowerBorrowsBound(t *testing.T) {
+	s := newProbeScenario(t)
+	holder, largeBuyer, small, large := s.startUnequalFollowers()
+	if !errors.Is(large.err, errOutOfBounds) {
+		t.Fatalf("the decrease by 2 beside a holder of the only unit has the result %v, expected out of bounds", large.err)
+	}
+	largeBuyer.abortTransaction()
+	holder.abortTransaction()
+	if err := s.waitForResult(small).err; err != nil {
+		t.Fatalf("the decrease by 1 has the result %v after its holder's abort, expected a success", err)
+	}
+}
+
+func TestBorrowedBoundLeavesView(t *testing.T) {
+	s := newProbeScenario(t)
+	holder, largeBuyer, small, large := s.startUnequalFollowers()
+	s.requireSetup(errors.Is(large.err, errOutOfBounds) && !small.isDone(), "the decreases have the results %v and %v", small.err, large.err)
+	holder.abortTransaction()
+	largeBuyer.requireTransferWaits(y, x)
+}
+
+func TestWaitingRetryLocksFailure(t *testing.T) {
+	s := newProbeScenario(t)
+	reader := s.beginRoot(nodeA)
+	reader.readRecord(y)
+	retry := s.startRoot(nodeA, protocol.Request{Kind: protocol.RequestRun, Timeout: protocol.DefaultTimeout, Age: s.getNow(nodeA)}).waitUntilStarted()
+	batch := retry.startBatch(func(r record) protocol.Operation {
+		if r == y {
+			return r.newIncrement()
+		}
+		return r.newRequiredDecrement()
+	}, x, y)
+	s.requireSetup(!batch.isDone(), "the batch has the result %v, expected a wait for y", batch.err)
+	if refund := s.beginRoot(nodeB).startBatch(record.newIncrement, x); !refund.isDone() || refund.err != nil {
+		t.Fatalf("the refund of x has no result or the error %v while a retry that needs x waits for y", refund.err)
+	}
+}

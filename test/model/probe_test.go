@@ -10,6 +10,7 @@ const (
 	clauseKeepLock       clause = "the probe's lock stays until the follower has its timestamp"
 	clauseLimitQuiesce   clause = "the follower's quiesce time is at most the probe's"
 	clauseLiveProbe      clause = "only a probe that passes the fence check lends its failure"
+	clauseExceedBound    clause = "a follower borrows only a bound below its threshold"
 )
 
 type probeState struct {
@@ -17,6 +18,8 @@ type probeState struct {
 	isShardLate, isCoordinatorLate bool
 	isSent, hasFailed, isLocked    bool
 	isReleased, isRefunded         bool
+	// isBoundHigh reports that the lock fails only a larger follower. A pending refund is within that bound, and may commit.
+	isBoundHigh bool
 
 	hasStarted, hasJoined, hasBorrowed, hasTimestamp bool
 	// startsAfterRefund reports that the refund was acknowledged before the follower's request.
@@ -46,9 +49,14 @@ func (p protocol) listProbeTransitions() []step[probeState] {
 				s.hasFailed, s.isLocked = true, true
 			}
 		}},
+		{"the probe locks a bound that includes the refund", func(s *probeState) {
+			if s.isSent && !s.hasFailed && !s.isShardLate {
+				s.hasFailed, s.isLocked, s.isBoundHigh = true, true, true
+			}
+		}},
 		{"the follower borrows the failure", func(s *probeState) {
 			isLive := !s.isReleased && !s.isCoordinatorLate || p.omitted == clauseLiveProbe
-			s.hasBorrowed = s.hasBorrowed || s.hasJoined && s.hasFailed && isLive
+			s.hasBorrowed = s.hasBorrowed || s.hasJoined && s.hasFailed && isLive && (!s.isBoundHigh || p.omitted == clauseExceedBound)
 		}},
 		{"the probe releases", func(s *probeState) {
 			if s.hasFailed && (!s.hasBorrowed || s.hasTimestamp || p.omitted == clauseKeepLock) {
@@ -57,7 +65,7 @@ func (p protocol) listProbeTransitions() []step[probeState] {
 		}},
 		{"the lock expires", func(s *probeState) { s.isShardLate, s.isLocked = true, false }},
 		{"the coordinator's clock advances", func(s *probeState) { s.isCoordinatorLate = true }},
-		{"the refund commits", func(s *probeState) { s.isRefunded = s.isRefunded || !s.isLocked }},
+		{"the refund commits", func(s *probeState) { s.isRefunded = s.isRefunded || !s.isLocked || s.isBoundHigh }},
 		{"the follower reads a write of the refund", func(s *probeState) {
 			// The reply carries a clock reading above the refund's timestamp.
 			s.isCoordinatorLate = s.isCoordinatorLate || s.isRefunded && s.isShardLate
@@ -81,7 +89,7 @@ func TestBorrowedFailureIsExact(t *testing.T) {
 	if trace, _ := findShortestTrace(protocol{}.listProbeTransitions(), func(s probeState) bool { return s.hasTimestamp && s.isRefunded }); trace == nil {
 		t.Error("no refund commits after a borrowed failure")
 	}
-	for _, omitted := range []clause{clauseJoinBeforeCall, clauseKeepLock, clauseLimitQuiesce, clauseLiveProbe} {
+	for _, omitted := range []clause{clauseJoinBeforeCall, clauseKeepLock, clauseLimitQuiesce, clauseLiveProbe, clauseExceedBound} {
 		trace, _ := findShortestTrace(protocol{omitted}.listProbeTransitions(), isWrong)
 		if trace == nil {
 			t.Errorf("no borrowed failure is wrong without the clause %q", omitted)

@@ -6,7 +6,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/timer"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -23,14 +22,13 @@ type follower struct {
 	// context or a preemption ends the wait.
 	child *Child
 	// failed is the decrease that child.err belongs to, or nil.
-	failed   *scarceDecrease
-	deadline clock.Timestamp
-	timer    timer.Timer
+	failed *scarceDecrease
+	timer  timer.Timer
 }
 
 func (a *Activity) joinProbes(decreases []scarceDecrease) *follower {
 	r := a.tree.runtime
-	f := &follower{activity: a, deadline: r.env.Clock.GetNow().Add(r.env.Settings.GetEpochs().GetTimeout())}
+	f := &follower{activity: a}
 	for index := range decreases {
 		if decreases[index].isOversubscribed() {
 			f.undecided = append(f.undecided, &decreases[index])
@@ -64,7 +62,8 @@ func (f *follower) waitForVerdict(caller *callerContext, call *Call) (failed *sc
 	if f.child.isRunning() {
 		f.child.setCall(call, 0)
 		f.child.setDeadlines(0)
-		a.tree.runtime.env.Timers.Set(&f.timer, f.deadline, f)
+		env := a.tree.runtime.env
+		env.Timers.Set(&f.timer, env.Clock.GetNow().Add(env.Settings.GetEpochs().GetTimeout()), f)
 		a.parkForChildren(caller, f.child.getRange())
 	}
 	_, err = f.child.reportResult()
@@ -92,12 +91,10 @@ func (f *follower) finishWait(failed *scarceDecrease, err *txerror.Error) {
 }
 
 // handleStock follows a probe that has found stock for decrease, or has no result. While another counter has none, the
-// follower goes on probing this one, which may run out first.
+// follower stays in the probes of this one, which may run out first.
 func (f *follower) handleStock(decrease *scarceDecrease) {
 	decrease.hasStock = true
-	if slices.ContainsFunc(f.undecided, func(other *scarceDecrease) bool { return !other.hasStock }) {
-		f.activity.tree.runtime.joinProbe(probedDecrease{follower: f, scarceDecrease: decrease})
-	} else {
+	if !slices.ContainsFunc(f.undecided, func(other *scarceDecrease) bool { return !other.hasStock }) {
 		f.finishWait(nil, errMustContend)
 	}
 }

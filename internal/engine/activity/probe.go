@@ -75,7 +75,8 @@ func (p *probe) HandleTimer() {
 
 func (p *probe) startProbe() {
 	r := p.runtime
-	next := &probe{runtime: r, target: p.target}
+	// A follower that p leaves undecided would otherwise lose a round.
+	next := &probe{runtime: r, target: p.target, decreases: slices.Clone(p.decreases)}
 	r.unsentProbes[p.target] = next
 	next.setTimer()
 	if leader := p.target.leader; leader.HasSteppedDown() || leader.IsInterim() {
@@ -106,12 +107,12 @@ func (p *probe) sendCall() {
 	t.top.notifyAfter(c.getRange(), func() { p.handleResult(c) })
 }
 
-// encodeArguments returns a decrease that fails only if all of p.decreases would.
+// encodeArguments returns a decrease that fails only if all of p.decreases would, and their protocol.Demand.
 func (p *probe) encodeArguments() []byte {
-	threshold, demand := int64(math.MaxInt64), protocol.Demand{}
+	threshold, demand := int64(math.MaxInt64), protocol.Demand{MaxThreshold: math.MinInt64}
 	for index := range p.decreases {
 		decrease := &p.decreases[index]
-		threshold = min(threshold, decrease.getThreshold())
+		threshold, demand.MaxThreshold = min(threshold, decrease.getThreshold()), max(demand.MaxThreshold, decrease.getThreshold())
 		if !decrease.isCounted {
 			decrease.isCounted = true
 			demand.Count++
@@ -129,11 +130,13 @@ func (p *probe) encodeArguments() []byte {
 // handleResult follows the end of c, the probe's call, or the fence of its root.
 func (p *probe) handleResult(c *Child) {
 	switch value, err := c.reportValue(); {
-	case err == nil && value.Kind == protocol.ValueCounter:
-		p.distributeStock(value.Counter)
-	case err != nil && err.Code == txerror.OutOfBounds:
-		p.lendFailure()
-	case err != nil && err.Reason == protocol.ReasonOversubscribed:
+	case err == nil:
+		result := protocol.DecodeProbeResult(value)
+		p.lendFailure(result.Highest)
+		p.distributeStock(result.Lowest)
+	case err.Code == txerror.OutOfBounds:
+		p.lendFailure(math.MinInt64)
+	case err.Reason == protocol.ReasonOversubscribed:
 		// The timers of the followers end their waits.
 	default:
 		// Each follower finds its own error.
@@ -154,14 +157,10 @@ func (p *probe) endTransaction() {
 	t.fenceTree(errProbeEnded)
 }
 
-// distributeStock lets the followers contend for which value, the counter's lowest, suffices. The others join the next probe.
+// distributeStock lets the followers contend for which value, the counter's lowest, suffices.
 func (p *probe) distributeStock(value int64) {
 	for _, decrease := range p.decreases {
-		switch {
-		case !decrease.isWaiting():
-		case decrease.getThreshold() > value:
-			p.runtime.joinProbe(decrease)
-		default:
+		if decrease.isWaiting() && decrease.getThreshold() <= value {
 			decrease.handleStock(decrease.scarceDecrease)
 			if value < math.MaxInt64 {
 				value += decrease.operation.Delta
@@ -170,15 +169,11 @@ func (p *probe) distributeStock(value int64) {
 	}
 }
 
-// lendFailure fails the decreases of the followers. One that still runs other calls would keep the probe's lock, and so
-// delay the counter's increases. It joins the next probe instead.
-func (p *probe) lendFailure() {
+// lendFailure fails the decreases whose threshold exceeds highest, the bound of the probe's lock. A follower that still
+// runs other calls would keep that lock, and so delay the counter's increases. It waits for a later probe instead.
+func (p *probe) lendFailure(highest int64) {
 	for _, decrease := range p.decreases {
-		switch {
-		case !decrease.isWaiting():
-		case decrease.child == nil:
-			p.runtime.joinProbe(decrease)
-		default:
+		if decrease.isWaiting() && decrease.child != nil && decrease.getThreshold() > highest {
 			decrease.borrowFailure(decrease.scarceDecrease, p.root)
 		}
 	}

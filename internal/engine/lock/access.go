@@ -18,7 +18,7 @@ type Access struct {
 	// Caller is the node that hears of a scarce counter, or 0.
 	Caller ident.NodeID
 	// Followers is nil except in a probe. That is a required decrease which, where it would succeed, changes nothing and
-	// returns the lowest value of the counter.
+	// returns a protocol.ProbeResult. So does one that is undecided while its largest follower would fail.
 	Followers *protocol.Demand
 
 	// Value is the result of a read. HasWritten reports that the operation left a tentative write.

@@ -33,9 +33,9 @@ func (e *demandEstimator) addDemand(access *Access) {
 	}
 }
 
-// finishEpoch updates contenderRatio, which is 1 below minCount decreases. lowest is the value of the counter if
+// updateRatio sets contenderRatio, which is 1 below minCount decreases. lowest is the value of the counter if
 // only its pending decreases commit.
-func (e *demandEstimator) finishEpoch(lowest int64, minCount int) {
+func (e *demandEstimator) updateRatio(lowest int64, minCount int) {
 	e.contenderRatio = 1
 	if e.demand.Count >= float64(minCount) {
 		// The sums cover about two epochs.
@@ -43,5 +43,9 @@ func (e *demandEstimator) finishEpoch(lowest int64, minCount int) {
 		deviation := math.Sqrt(supply * e.demand.Amount / e.demand.Count)
 		e.contenderRatio = float32(min((float64(contenderFactor*supply)+float64(contenderDeviations*deviation))/e.demand.Amount, 1))
 	}
+}
+
+// finishEpoch halves the sums.
+func (e *demandEstimator) finishEpoch() {
 	e.demand, e.supply = protocol.Demand{Count: e.demand.Count / 2, Amount: e.demand.Amount / 2}, e.supply/2
 }

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,10 @@ const displacementDelay = 30 * time.Millisecond
 // getReservationLimit returns the highest threshold for which stock is reserved, given the free amount after all
 // holders commit. Without the displaced holders' part, each release would go to another small decrease.
 func (l *recordLocks) getReservationLimit(freeAmount int64) int64 {
+	if l.expectsSupply() {
+		// No decrease passes another until the whole supply is known. The counters of a batch then select the same ones.
+		return math.MaxInt64
+	}
 	if l.isScarce() && l.hasDisplaced {
 		return max(freeAmount, l.displacedLimit)
 	}

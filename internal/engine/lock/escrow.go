@@ -41,7 +41,7 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 	switch isBelowFloor := highest.isBelow(failureFloor); {
 	case isBelowFloor || failureCeiling.isBelow(lowest):
 		// A protected failure blocks deltas of the opposite sign, so a stream of failures must not overtake one.
-		if (isBelowFloor && e.older.hasAny(classIncrease)) || (!isBelowFloor && e.older.hasAny(classDecrease)) {
+		if (isBelowFloor && e.followsIncrease()) || (!isBelowFloor && e.older.hasAny(classDecrease)) {
 			return false
 		}
 		if isBelowFloor {
@@ -50,6 +50,10 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 			granted.low = failureCeiling.addWide(newWide(1)).clampToInt64()
 		}
 		access.Err = newOutOfBounds(operation, isBelowFloor)
+		return true
+	case access.isProbe() && e.mayLockUpperBound(highest):
+		granted.high = highest.clampToInt64()
+		access.Value = protocol.ProbeResult{Lowest: lowest.clampToInt64(), Highest: granted.high}.EncodeValue()
 		return true
 	case !required.containsInterval(before):
 		return false
@@ -60,13 +64,25 @@ func (e *evaluation) decideAdd(granted *entry) (isGranted bool) {
 		// A stream of pending increases would keep a waiting decrease uncertain until its deadline.
 		return false
 	case access.isProbe():
-		access.Value = protocol.Value{Kind: protocol.ValueCounter, Counter: lowest.clampToInt64()}
+		access.Value = protocol.ProbeResult{Lowest: lowest.clampToInt64(), Highest: math.MaxInt64}.EncodeValue()
 		return true
 	default:
 		granted.delta = operation.Delta
 		granted.low, granted.high = success.clampToInt64()
 		return operation.Delta == 0 || isBelowExclusive || (e.others.readers == 0 && e.admitsEffect(before, effect))
 	}
+}
+
+// followsIncrease reports whether a waiting increase precedes the failure of the access. In an intake that is any
+// of them, because each late failure would delay all increases by another round.
+func (e *evaluation) followsIncrease() bool {
+	return e.older.hasAny(classIncrease) || e.holder == nil && e.access.Operation.IsRequired && e.locks.hasBlockedIntake()
+}
+
+// mayLockUpperBound reports whether a probe locks the counter at or below highest, which fails some of its followers.
+// During an intake, one large follower would thus delay every increase.
+func (e *evaluation) mayLockUpperBound(highest wide) bool {
+	return highest.isBelow(newWide(e.access.Followers.MaxThreshold)) && e.holder == nil && !e.locks.expectsSupply() && !e.followsIncrease()
 }
 
 // findExclusiveBase reports whether an Add has inherited an exclusive lock, and may still commute with those of its

@@ -34,8 +34,9 @@ type retryPass struct {
 	followingClass waitClass
 	// lastBlocked is the transaction of the last visited waiter that stays queued.
 	lastBlocked *Transaction
-	// A waiter that stays queued may block all younger waiters, the grants of decreases, or their protected failures.
-	blocksAll, blocksGrants, blocksFailures bool
+	// A waiter that stays queued may block all younger waiters, the grants of decreases, their protected failures, or
+	// the other increases of an intake.
+	blocksAll, blocksGrants, blocksFailures, blocksIncreases bool
 }
 
 func (p *retryPass) runPass() {
@@ -59,6 +60,8 @@ func (p *retryPass) mayDecide(waiters *waiterSummary) bool {
 	case p.blocksAll:
 		return false
 	case lowest >= waiters.thresholdLimit || value.Kind != protocol.ValueCounter:
+		return true
+	case waiters.hasAny(classIncrease) && !p.blocksIncreases:
 		return true
 	case waiters.hasThresholdAbove(highest) && !p.blocksFailures:
 		return true
@@ -103,5 +106,7 @@ func (p *retryPass) retryWaiter(request *Request) {
 	p.lastBlocked = t
 	p.blocksAll = p.blocksAll || request.own.classes == classExclusive
 	p.blocksGrants = p.blocksGrants || request.own.hasThresholdUpTo(locks.getReservationLimit(highest+locks.totals.negative))
-	p.blocksFailures = p.blocksFailures || older.hasAny(classIncrease)
+	p.blocksFailures = p.blocksFailures || older.hasAny(classIncrease) || locks.hasBlockedIntake()
+	// An intake has hundreds of increases, and waits for as many releases of failures.
+	p.blocksIncreases = p.blocksIncreases || request.own.classes == classIncrease && !request.own.hasHolder && locks.defersIncreases()
 }

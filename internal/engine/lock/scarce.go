@@ -42,6 +42,8 @@ type scarcity struct {
 	// displacedLimit is the free amount after the release of the displaced holders, if hasDisplaced.
 	displacedLimit int64
 	hasDisplaced   bool
+	// isIntakeOpen reports that the increases of the last intake may still arrive.
+	isIntakeOpen bool
 	// notified has the nodes that were told of the scarcity in this epoch.
 	notified map[ident.NodeID]bool
 	demandEstimator
@@ -54,6 +56,21 @@ func (l *recordLocks) isScarce() bool { return l.waitQueue != nil && l.scarceUnt
 
 func (l *recordLocks) defersIncreases() bool {
 	return l.waitQueue != nil && l.increaseCount >= scarceIncreaseCount
+}
+
+// hasBlockedIntake reports whether an admitted increase waits for a lock.
+func (l *recordLocks) hasBlockedIntake() bool {
+	return l.defersIncreases() && l.waiters.root != nil && l.waiters.root.subtree.hasAny(classIncrease)
+}
+
+// expectsSupply reports whether the increases of the last intake have not all arrived and ended.
+func (l *recordLocks) expectsSupply() bool {
+	return l.hasUnfinishedIncreases() || l.defersIncreases() && l.isIntakeOpen
+}
+
+// hasUnfinishedIncreases reports whether an admitted one-shot increase waits or is pending.
+func (l *recordLocks) hasUnfinishedIncreases() bool {
+	return l.hasBlockedIntake() || l.defersIncreases() && l.totals.positive > l.totals.idlePositive
 }
 
 func (a *Access) isProbe() bool { return a.Followers != nil }
@@ -94,6 +111,10 @@ func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
 		if locks.defersIncreases() {
 			table.markScarce(locks)
 		}
+		if locks.increaseCount == scarceIncreaseCount {
+			// The earlier reports of this epoch have said that no increase is deferred.
+			clear(locks.notified)
+		}
 	}
 	if locks.isScarce() {
 		locks.supply += float64(access.Operation.Delta)
@@ -114,7 +135,18 @@ func (table *Table) observeDecrease(access *Access) {
 		table.markScarce(locks)
 	}
 	locks.addDemand(access)
+	if locks.contenderRatio == 1 && !access.isProbe() {
+		// A rush would otherwise run without probes until the end of the epoch.
+		table.updateContenderRatio(locks)
+		if locks.contenderRatio < 1 {
+			clear(locks.notified)
+		}
+	}
 	table.reportScarcity(access)
+}
+
+func (table *Table) updateContenderRatio(locks *recordLocks) {
+	locks.updateRatio(locks.record.Value.Counter+locks.totals.negative, table.Scarcity.MinProbedDecreases)
 }
 
 // observeWaiter follows the addition of a waiter.
@@ -154,8 +186,9 @@ func (table *Table) SetTime(now clock.Timestamp) {
 	for locks := range table.contended.Iterate() {
 		if locks.isScarce() {
 			clear(locks.notified)
-			locks.finishEpoch(locks.record.Value.Counter+locks.totals.negative, table.Scarcity.MinProbedDecreases)
-			table.admitDueIncreases(locks)
+			table.updateContenderRatio(locks)
+			locks.finishEpoch()
+			table.updateIntake(locks)
 		}
 	}
 }
@@ -181,6 +214,23 @@ func (l *recordLocks) getLongestWait(now clock.Timestamp) time.Duration {
 	}
 	first := findWaiter(root, nil, 0, func(waiters *waiterSummary) bool { return waiters.deadline == root.subtree.deadline })
 	return now.Sub(first.since)
+}
+
+// getTimeoutExtension returns how long request may wait past its deadline. The oldest waiters are about to get the
+// increases. If one of them timed out, its other counters would have to assign their stock again.
+func (table *Table) getTimeoutExtension(request *Request) time.Duration {
+	if request.own.hasRequired && request.Record.locks.hasUnfinishedIncreases() {
+		return table.Scarcity.Epochs.Period / 2
+	}
+	return 0
+}
+
+// updateIntake begins and ends the intakes of a counter.
+func (table *Table) updateIntake(locks *recordLocks) {
+	table.admitDueIncreases(locks)
+	if locks.isScarce() {
+		locks.isIntakeOpen = table.now < table.getIntakeEnd(locks).Add(table.Scarcity.Epochs.GetRound()/2)
+	}
 }
 
 // admitDueIncreases begins the intake of the current epoch if that is due. It turns the deferred increases of that intake

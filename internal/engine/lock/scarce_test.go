@@ -134,8 +134,8 @@ func TestProbeTakesNoStock(t *testing.T) {
 	f := newSchedulingFixture(t, 5)
 	holder, probe := f.submitRequired(1, 2), f.submitProbe(1, protocol.Demand{})
 	f.requireResult(probe, succeeded)
-	if probe.Value.Counter != 3 || probe.HasWritten {
-		t.Errorf("the probe has the value %d and HasWritten %t, expected the lowest value 3 and no write", probe.Value.Counter, probe.HasWritten)
+	if result := protocol.DecodeProbeResult(probe.Value); result != (protocol.ProbeResult{Lowest: 3, Highest: math.MaxInt64}) || probe.HasWritten {
+		t.Errorf("the probe has the result %+v and HasWritten %t, expected the lowest value 3, no bound and no write", result, probe.HasWritten)
 	}
 	last := f.submitRequired(2, 3)
 	f.requireResult(last, succeeded)
@@ -144,6 +144,114 @@ func TestProbeTakesNoStock(t *testing.T) {
 	f.commitTransaction(last.Transaction)
 	f.requireResult(undecided, txerror.OutOfBounds)
 	f.requireWaiting(f.submitRefund(3))
+}
+
+func TestProbeLocksABoundForItsLargeFollowers(t *testing.T) {
+	f := newSchedulingFixture(t, 5)
+	first, last := f.submitRequired(1, 3), f.submitRequired(2, 2)
+	probe := f.requireWaiting(f.submitProbe(1, protocol.Demand{MaxThreshold: 4}))
+	f.commitTransaction(first.Transaction)
+	f.requireResult(probe, succeeded)
+	if result := protocol.DecodeProbeResult(probe.Value); result != (protocol.ProbeResult{Lowest: 0, Highest: 2}) {
+		t.Errorf("the probe has the result %+v, expected the values with and without the last holder", result)
+	}
+	refund := f.requireWaiting(f.submitRefund(3))
+	f.table.Release(probe.Transaction)
+	f.requireResult(refund, succeeded)
+	f.commitTransaction(last.Transaction)
+}
+
+// newIntakeFixture returns an empty counter at the start of an intake. A refund of 1 waits for the lock of failure.
+func newIntakeFixture(t *testing.T) (f *fixture, failure, refund *testRequest) {
+	f, holder, failure, refund := newScarceFixture(t)
+	f.commitTransaction(holder.Transaction)
+	f.requireResult(failure, txerror.OutOfBounds)
+	f.advanceTime(testEpoch)
+	return f, failure, f.requireWaiting(refund)
+}
+
+func TestProbeLocksNoBoundDuringAnIntake(t *testing.T) {
+	f, failure, refund := newIntakeFixture(t)
+	f.table.Release(failure.Transaction)
+	f.requireResult(refund, succeeded)
+	f.requireWaiting(f.submitProbe(1, protocol.Demand{MaxThreshold: 100}))
+	f.requireResult(f.submitRefund(testEpoch), succeeded)
+}
+
+func TestOldDecreaseDoesNotProlongTheWaitOfAnIntake(t *testing.T) {
+	f, failure, refund := newIntakeFixture(t)
+	old := f.requireWaiting(f.submitRequired(5, 1))
+	f.table.Release(failure.Transaction)
+	f.requireResult(refund, succeeded)
+	f.commitTransaction(refund.Transaction)
+	f.requireResult(old, succeeded)
+}
+
+func TestSmallDecreasePassesOnlyAfterAnIntake(t *testing.T) {
+	f, failure, refund := newIntakeFixture(t)
+	second := f.submitOperation(newTransaction(int(testEpoch)), "", newRefund(2))
+	f.table.Release(failure.Transaction)
+	for _, request := range []*testRequest{refund, second} {
+		f.requireResult(request, succeeded)
+		f.commitTransaction(request.Transaction)
+	}
+	f.requireResult(f.submitRequired(5, 2), succeeded)
+	// A later refund of this intake may serve large.
+	large, small := f.requireWaiting(f.submitOperation(newTransaction(6), "", newWithdrawal(2))), f.requireWaiting(f.submitOperation(newTransaction(7), "", newWithdrawal(1)))
+	epochs := f.table.Scarcity.Epochs
+	f.advanceTime(testEpoch.Add(epochs.GetIntake() + epochs.GetRound()/2))
+	f.requireWaiting(large)
+	f.requireResult(small, succeeded)
+}
+
+func TestPendingIncreaseExtendsTheTimeoutOfADecrease(t *testing.T) {
+	f, failure, refund := newIntakeFixture(t)
+	f.table.Release(failure.Transaction)
+	f.requireResult(refund, succeeded)
+	waiter := f.requireWaiting(f.submitRequired(5, 1))
+	limit := clock.Timestamp(f.table.Scarcity.Epochs.GetTimeout()) + testEpoch/2
+	f.advanceTime(limit - 1)
+	f.requireWaiting(waiter)
+	f.advanceTime(limit)
+	f.requireResult(waiter, txerror.Conflict)
+}
+
+func TestBlockedIntakeRetriesOneIncrease(t *testing.T) {
+	f, failure, first := newIntakeFixture(t)
+	refunds := []*testRequest{first}
+	for range 100 {
+		refunds = append(refunds, f.requireWaiting(f.submitRefund(testEpoch)))
+	}
+	visitCount, pass := 0, retryPass{table: &f.table, locks: f.record.locks}
+	for request := range pass.locks.waiters.iterateWaiters(pass.mayDecide) {
+		visitCount++
+		pass.retryWaiter(request)
+	}
+	if visitCount != 1 {
+		t.Errorf("a retry visits %d blocked increases, expected 1", visitCount)
+	}
+	f.table.Release(failure.Transaction)
+	for _, refund := range refunds {
+		f.requireResult(refund, succeeded)
+	}
+}
+
+func TestRushIsReportedWithinItsFirstEpoch(t *testing.T) {
+	f := newSchedulingFixture(t, 1)
+	var last protocol.ScarceCounter
+	f.table.Scarcity.Report = func(_ ident.NodeID, report protocol.ScarceCounter) { last = report }
+	for age := range 1 + scarceWaiterCount + testMinProbedDecreases {
+		f.submitRequired(age, 1)
+	}
+	if last.ContenderRatio >= 1 || last.Key != f.record.Key {
+		t.Errorf("the last report is %+v, expected a ratio below 1", last)
+	}
+	for range scarceIncreaseCount {
+		f.submitRefund(0)
+	}
+	if !last.DefersIncreases {
+		t.Errorf("the last report is %+v, expected deferred increases", last)
+	}
 }
 
 func TestContenderRatioFollowsSupplyAndDemand(t *testing.T) {

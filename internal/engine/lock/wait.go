@@ -153,7 +153,7 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.repeatSkipQueries(now)
 	table.dropImpliedLocks()
 	for locks := range table.contended.Iterate() {
-		table.admitDueIncreases(locks)
+		table.updateIntake(locks)
 		if locks.waitQueue == nil {
 			continue
 		}
@@ -184,7 +184,7 @@ func (table *Table) inspectWaiters(locks *recordLocks, now clock.Timestamp) {
 	initialCount := locks.waiters.count
 	isDue := func(waiters *waiterSummary) bool { return waiters.hasHolder || now >= waiters.deadline }
 	for request := range locks.waiters.iterateWaiters(isDue) {
-		if now >= request.deadline {
+		if now >= request.deadline.Add(table.getTimeoutExtension(request)) {
 			request.Err = table.newWaitError(request, "stayed locked for "+now.Sub(request.since).Round(time.Millisecond).String())
 			table.claimRecord(&request.Access)
 			table.finishWaiter(request)

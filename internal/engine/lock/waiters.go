@@ -42,6 +42,7 @@ type waiterSummary struct {
 	// minThreshold and maxThreshold are the extremes of getThreshold over the decreases, if hasThreshold.
 	minThreshold, maxThreshold int64
 	// The thresholds say which waiters can be decided only while the lowest value of the counter is below thresholdLimit.
+	// They say nothing about increases.
 	thresholdLimit int64
 	// deadline is the earliest one.
 	deadline     clock.Timestamp
@@ -165,6 +166,12 @@ func (w *waiterTree) addWaiter(request *Request) {
 	if threshold := getThreshold(operation); operation.Delta < 0 && threshold < math.MaxInt64 {
 		own.minThreshold, own.maxThreshold, own.hasThreshold, own.hasRequired = threshold, threshold, true, operation.IsRequired
 		own.thresholdLimit = newWide(operation.Ceiling).subtractWide(newWide(operation.Delta)).clampToInt64()
+	}
+	if request.isProbe() {
+		own.maxThreshold = max(own.maxThreshold, request.Followers.MaxThreshold)
+	}
+	if own.classes == classIncrease {
+		own.thresholdLimit = math.MaxInt64
 	}
 	w.count++
 	w.lastTicket++
