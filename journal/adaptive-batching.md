@@ -84,15 +84,16 @@ Real processes with `GOMAXPROCS=4` on one quiet 32-core machine, 7 s after a war
 Quotes and cancels are the median run. With headroom, a booking costs 12 to 16% more CPU, 7 to 9% more bytes between nodes and 17% more bytes to disks.
 The last pair is nearly saturated, and its equal bytes between nodes show that it kept the long intervals. We do not know why it is faster, and claim only that it is no worse.
 
-In `loadbench` with 16 sites, one run each:
+In `loadbench` with 16 sites and saturated executors (`-rate 24000 -procedure-cost 600us`), goodput, latency and CPU are identical before and after. With pauses, at 6,000 a second and seeds 1 to 3:
 
-| case | before | after |
-| --- | --- | --- |
-| Saturated executors (`-rate 24000 -procedure-cost 600us`): goodput, CPU | 21,671, 1.82 ms | the same |
-| `uneven` with `-uneven-machines 1`: booking p50 / p99 | 150 / 278 | 146 / 273 |
-| `mix` with `-uneven-machines 1 -pause-threads` | 194 / 371 | 194 / 399 |
+| case | build | booking p50 | booking p99 | quote p50 | quote p99 |
+| --- | --- | --- | --- | --- | --- |
+| `uneven`, `-uneven-machines 1` | before | 150, 154, 155 | 270, 251, 263 | 190, 200, 210 | 336, 318, 330 |
+| | after | 137, 142, 141 | 253, 249, 249 | 177, 180, 184 | 308, 308, 307 |
+| `mix`, also `-pause-threads` | before | 190, 196, 189 | 358, 426, 366 | 232, 226, 240 | 402, 425, 406 |
+| | after | 174, 182, 177 | 343, 378, 362 | 202, 210, 223 | 362, 408, 393 |
 
-So shorter intervals do nothing for a tail that pauses cause. Those runs still judged the disk by its mean sync, which each pause raised, so most nodes had no headroom.
+The first version judged the disk by its mean sync. Each pause raised that, so nodes often lost their headroom, and at 12,000 a second the median gained 0 to 4 ms. The rule now takes the median sync.
 
 ## What stands in the way
 
