@@ -81,3 +81,8 @@ The counts assume that the site has a fortieth of the load. At 20,000/s it evide
 - **Goodput oscillates** between 20,000 and 68,000 from second to second, so the machines can commit the rate for a while. At 20,000, 8% of the bookings were retried while a third of the cores idled.
 - **Balancing reacts to a load that is high everywhere.** In ten minutes it moved 216 replicas, split three shards and added coordinators. The logs also have 4,186 transfers of leadership and 465 changes of relays.
   Applying topologies took 4% of the nodes' time. We did not measure whether the moves helped.
+
+## Second set of machines
+
+The simulator now shows the same symptoms, and predicts that a bound on a relay's socket writes lowers the p99 by 40%. Does it on real machines?
+Do longer bundle intervals help further, and does the cluster do better with `fixed-placement`, which stops balancing, handovers and changes of relays?
