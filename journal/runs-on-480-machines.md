@@ -86,3 +86,23 @@ The counts assume that the site has a fortieth of the load. At 20,000/s it evide
 
 The simulator now shows the same symptoms, and predicts that a bound on a relay's socket writes lowers the p99 by 40%. Does it on real machines?
 Do longer bundle intervals help further, and does the cluster do better with `fixed-placement`, which stops balancing, handovers and changes of relays?
+
+These are other machines of the same sizes, with six generators. Each build got a new cluster and ran `mix` at 20,000 a second for 15 s, and then at 60,000 for 20 s. Every finished run verified.
+The builds are experiments on top of main. *Bounded* limits a relay's writes to its partners and has shorter frames. *Fewer writes* also sends frames and bundles only every 20 ms.
+
+| build and rate, in the order of the runs | goodput | booking p50 / p99, ms | quote p50 / p99, ms | node cores | socket writes a second | median machine of two cores: tunnel, steal, idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Fewer writes and `fixed-placement`, 20,000 | 19,351 | 254 / 800 | 413 / 1,275 | 163 | 455,000 | 19, 5, 46% |
+| The same, 60,000 | **57,616**; 0.75% failed | 341 / 1,663 | 705 / 1,738 | 227 | 510,000 | 16, 10, 35% |
+| Fewer writes, 20,000 | 19,261 | 338 / 1,534 | 597 / 1,879 | 214 | 545,000 | 24, 12, 27% |
+| Bounded, 20,000 | 19,138 | 336 / 2,046 | 573 / 2,191 | 222 | 677,000 | 27, 9, 25% |
+
+**With fewer writes and fixed placement, the cluster carries the rate,** at 50,000 to 64,000 in each second. The bound alone did not bring the predicted gain. The steal rose after the first build, which flatters that one.
+With default placement, the larger machines logged about 700 transfers of leadership, 200 changes of relays and 46 moved replicas in three minutes.
+
+- **The last two builds have no result at 60,000.** Our script's timeout ended both runs before their load began. It had waited for `status --check`, and loading the records a second time took up to a minute.
+- **`status --check` fails while any node is slow,** and among 480 such machines one usually is. The first cluster was healthy after 10 s. The others were created after 22 and 24 s with all nodes reachable, but were still degraded 17 and 15 s later.
+
+## Third set of machines
+
+Does the cluster carry 60,000 a second with default settings, for long enough that balancing acts, once lateness no longer moves leaders and relays? What does three times that rate do?

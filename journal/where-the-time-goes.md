@@ -85,3 +85,7 @@ The nodes were confined to three cores for 25 s of `mix` at 62,000/s. The tunnel
 | b7c16c1d | 59,965 | 161 / 281 | 0.594 | 21 to 31% | 1.2, 4.6 |
 
 Neither collapsed. The newer commit was slower, but it also had more steal, so one pair does not show a regression.
+
+## After the changes
+
+Do the changes since 05db98d2 lower the p99 of `uneven` and `mix` on such machines, in turn with that commit and b7c16c1d? Do rarer garbage collections and the halved intervals help there, and is a site's outage shorter?
