@@ -82,5 +82,9 @@ All figures are from one run of `loadbench`, unless stated.
 
 ## What stands in the way
 
+- **Offloading near capacity.** The command above, at 3,800 a second for 10 s, has a p99 of 2,378 ms and retries 21% of the bookings. Without the offloading of busy nodes it has 906 ms and 1.6%.
+  Seed 3 at 3,500 went from 2,513 to 1,363 ms, but its failures rose from 1.6% to 5.6%. A threshold that is 48 ms higher gave 2,820 and 3,353 ms. We kept the offloading, because we had no run that shows what a hot site would lose.
+- **Relays still change often:** 194 times in three minutes on half of the real machines, mostly because paths avoid one for 2 s. We did not measure whether that helps.
+- **Real latency.** With fixed placement and bundles every 20 ms, 480 machines committed 57,616 of 60,000 a second. A call's overhead was 208 ms at the median and 736 at p99, and the busiest loops were saturated for a third of the time.
 - **70 messages a booking:** calls and replies alone are 65.
 - **A step of load** still halves the goodput for 2 s where bytes are the bottleneck and the capacity is tiny. There, the burst of the windows is 30 s of the relays' work. On 480 machines it is about 1 s, and no dip showed with processors as the bottleneck.
