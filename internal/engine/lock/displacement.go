@@ -60,18 +60,3 @@ func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inqu
 		}
 	}
 }
-
-// preemptUndeferredIncreases preempts the increases from before the counter's first deferral that are still pending. One
-// that another counter has deferred would keep every decrease undecided until the next intake.
-func (table *Table) preemptUndeferredIncreases(locks *recordLocks, now clock.Timestamp, inquirer Inquirer) {
-	epochs, delay := table.Scarcity.Epochs, now.Sub(locks.deferringSince)
-	isDue := delay >= epochs.GetRound()*3/2 && delay < epochs.Period
-	if !isDue || !locks.hasUnfinishedIncreases() || locks.totals.holders > maxWaiters {
-		return
-	}
-	for h := range locks.iterateHolders() {
-		if t := h.transaction; h.summary.positive > 0 && !t.IsInteractive && t.preparedAt <= locks.deferringSince.Add(displacementDelay) {
-			t.askCoordinator(protocol.UrgencyPreempt, now, inquirer)
-		}
-	}
-}

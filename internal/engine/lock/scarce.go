@@ -37,8 +37,6 @@ type scarcity struct {
 	// scarceUntil is 0 unless the counter is scarce. admittedEpoch is the start of the last epoch whose intake has begun.
 	scarceUntil, admittedEpoch clock.Timestamp
 	increaseCount              int
-	// deferringSince is when increaseCount reached scarceIncreaseCount.
-	deferringSince clock.Timestamp
 	// residue is the value of the counter when its last intake began.
 	residue int64
 	// displacedLimit is the free amount after the release of the displaced holders, if hasDisplaced.
@@ -116,7 +114,6 @@ func (table *Table) observeIncrease(access *Access) (isDeferred bool) {
 		if locks.increaseCount == scarceIncreaseCount {
 			// The earlier reports of this epoch have said that no increase is deferred.
 			clear(locks.notified)
-			locks.deferringSince = table.now
 		}
 	}
 	if locks.isScarce() {
