@@ -45,8 +45,6 @@ type ScarceCounter struct {
 	ContenderRatio float32
 	// DefersIncreases reports that the counter admits increases only during intakes.
 	DefersIncreases bool
-	// Residue is the number of mean decreases that the counter covered at the start of its last intake.
-	Residue float32
 }
 
 // MessageScarceCounter is the kind of ScarceCounter.
@@ -69,11 +67,10 @@ func (m *ScarceCounter) Encode(w *wire.Writer) {
 	PutKey(w, m.Key)
 	w.PutUint32(math.Float32bits(m.ContenderRatio))
 	w.PutBool(m.DefersIncreases)
-	w.PutUint32(math.Float32bits(m.Residue))
 }
 
 // Decode implements Message.
 func (m *ScarceCounter) Decode(r *wire.Reader) {
 	*m = ScarceCounter{Shard: GetGroup(r), Key: GetKey(r), ContenderRatio: math.Float32frombits(r.GetUint32()),
-		DefersIncreases: r.GetBool(), Residue: math.Float32frombits(r.GetUint32())}
+		DefersIncreases: r.GetBool()}
 }

@@ -1,7 +1,6 @@
 package activity
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -121,9 +120,6 @@ func (b *scarceBatch) runRounds() {
 	} else {
 		b.followProbes()
 	}
-	if len(b.decreases) > 1 {
-		b.runFirstCounter()
-	}
 	if mayOmitCalls && a.hasRequiredFailure() {
 		b.failUnsentCalls(errWithdrawn)
 	} else {
@@ -131,17 +127,6 @@ func (b *scarceBatch) runRounds() {
 	}
 	a.blockedCount--
 	a.discardResultsIfFenced(b.results)
-}
-
-// runFirstCounter runs the call of the counter with the lowest residue by itself.
-func (b *scarceBatch) runFirstCounter() {
-	first := slices.MinFunc(b.decreases, func(left, right scarceDecrease) int {
-		return cmp.Or(cmp.Compare(left.counter.residue, right.counter.residue), cmp.Compare(left.counter.shard, right.counter.shard))
-	})
-	if b.classes[first.callIndex] == classScarce && !b.activity.hasRequiredFailure() {
-		b.classes[first.callIndex] = classDecrease
-		b.runClasses(classDecrease)
-	}
 }
 
 func (b *scarceBatch) inspectContext() (caller callerContext) {

@@ -28,7 +28,6 @@ type counterID struct {
 type scarceCounter struct {
 	counterID
 	contenderRatio  float32
-	residue         float32
 	defersIncreases bool
 	expiry          time.Duration
 	// batchCount counts the recent batches that need the counter, and soleCount those that need no other scarce one.
@@ -47,7 +46,6 @@ func (r *Runtime) HandleScarceCounter(message *protocol.ScarceCounter) {
 	const retainedShare = 0.75
 	counter.batchCount, counter.soleCount = retainedShare*counter.batchCount, retainedShare*counter.soleCount
 	counter.contenderRatio, counter.defersIncreases = message.ContenderRatio, message.DefersIncreases
-	counter.residue = message.Residue
 	counter.expiry = r.env.Clock.GetElapsed() + scarcityEpochCount*r.env.Settings.GetEpochs().Period
 	r.scarceCounters = append(counters, counter)
 }

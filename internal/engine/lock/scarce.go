@@ -172,7 +172,7 @@ func (table *Table) reportScarcity(access *Access) {
 	}
 	locks.notified[access.Caller] = true
 	table.Scarcity.Report(access.Caller, protocol.ScarceCounter{Key: access.Record.Key, ContenderRatio: locks.contenderRatio,
-		DefersIncreases: locks.defersIncreases(), Residue: float32(float64(locks.residue) * locks.demand.Count / max(locks.demand.Amount, 1))})
+		DefersIncreases: locks.defersIncreases()})
 }
 
 // SetTime sets the reading of the fence clock, and starts an epoch if one is due.
