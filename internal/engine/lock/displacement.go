@@ -60,25 +60,3 @@ func (l *recordLocks) preemptDisplacedHolders(now clock.Timestamp, inquirer Inqu
 		}
 	}
 }
-
-// preemptLateHolders preempts the failures that still block an intake, and the increases that are still pending after one.
-// A preemption aborts only a transaction that waits elsewhere, and one such holder would keep every decrease undecided.
-func (table *Table) preemptLateHolders(locks *recordLocks, now clock.Timestamp, inquirer Inquirer) {
-	if !locks.defersIncreases() || locks.totals.holders > maxWaiters {
-		return
-	}
-	round, intakeEnd := table.Scarcity.Epochs.GetRound(), table.getIntakeEnd(locks)
-	areFailuresLate := locks.hasBlockedIntake() && now >= intakeEnd
-	areIncreasesLate := locks.totals.positive > 0 && !locks.hasBlockedIntake() && now >= intakeEnd.Add(round*3/2)
-	if !areFailuresLate && !areIncreasesLate {
-		return
-	}
-	for h := range locks.iterateHolders() {
-		t := h.transaction
-		isLateFailure := areFailuresLate && h.summary.adders == 0
-		isLateIncrease := areIncreasesLate && h.summary.positive > 0 && now.Sub(t.preparedAt) >= round
-		if !t.IsInteractive && (isLateFailure || isLateIncrease) {
-			t.askCoordinator(protocol.UrgencyPreempt, now, inquirer)
-		}
-	}
-}

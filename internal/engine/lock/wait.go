@@ -173,7 +173,6 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 		}
 		if locks.isScarce() {
 			locks.preemptDisplacedHolders(now, inquirer)
-			table.preemptLateHolders(locks, now, inquirer)
 			table.settleRecord(locks)
 		}
 		table.inspectWaiters(locks, now)
