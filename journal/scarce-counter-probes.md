@@ -1,5 +1,7 @@
 # Probes and intakes for sold-out records
 
+[Late epochs](late-epochs.md) has since changed the times and several rules of this schedule.
+
 ## Problem
 
 On [forty machines](forty-machines-with-placement.md), `uneven` had a booking p99 of 761 to 888 ms with its exhausted records, and about 347 without.
