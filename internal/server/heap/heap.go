@@ -18,13 +18,8 @@ const (
 	// is smaller than that. Go's default would collect a small heap many times a second.
 	minGrowthBytes = 128 << 20
 	// A process that would collect more often than once per collectionInterval lets its heap grow by up to
-	// extraGrowthBytes more for each processor but the first, of at most baseProcessorCount. Each collection delays the requests in flight.
-	collectionInterval, extraGrowthBytes, baseProcessorCount = 20 * time.Second, 384 << 20, 3
-	// Up to maxProcessorCount, further processors extend both in proportion, within 1/extraGrowthDivisor of the memory
-	// limit. The nodes of one machine may all have its whole memory as their limit.
-	maxProcessorCount, extraGrowthDivisor = 7, 16
-	// baseAdvisedBytes and the extra growth bound the address range that gets huge pages and is prefaulted.
-	baseAdvisedBytes = 2 << 30
+	// extraGrowthBytes more for each processor but the first, of at most maxProcessorCount. Each collection delays the requests in flight.
+	collectionInterval, extraGrowthBytes, maxProcessorCount = 20 * time.Second, 384 << 20, 3
 	// maxJitter varies the growth, because nodes under equal load would collect together and their delays would add up.
 	maxJitter = 0.25
 	// minLiveBytes is the runtime's own lower bound of the heap that GOGC scales.
@@ -40,8 +35,7 @@ const (
 func Tune(ctx context.Context) {
 	softLimit := getSoftLimit()
 	// The kernel may fill a huge page that the runtime counts as released, so half of the heap at most gets them.
-	extraBytes, _ := computeExtraGrowth(resource.GetProcessorLimit(), resource.GetMemoryLimit())
-	chunks := adviseHugePages(min(softLimit/2, baseAdvisedBytes+extraBytes))
+	chunks := adviseHugePages(softLimit / 2)
 	debug.SetMemoryLimit(int64(softLimit))
 	go measureOccupancy(ctx)
 	if os.Getenv("GOGC") == "" {
@@ -52,13 +46,6 @@ func Tune(ctx context.Context) {
 // getSoftLimit leaves a quarter of the limit for the binary, the socket buffers, the block cache of a build with
 // cgo, and the allocations during a collection.
 func getSoftLimit() uint64 { return resource.GetMemoryLimit() / 4 * 3 }
-
-// computeExtraGrowth returns by how much the heap may exceed minGrowthBytes of growth, and for how long after a collection.
-func computeExtraGrowth(processorCount int, memoryLimit uint64) (byteCount uint64, interval time.Duration) {
-	const baseBytes = extraGrowthBytes * (baseProcessorCount - 1)
-	byteCount = min(extraGrowthBytes*uint64(min(processorCount, maxProcessorCount)-1), max(memoryLimit/extraGrowthDivisor, baseBytes))
-	return byteCount, time.Duration(float64(collectionInterval) * max(float64(byteCount)/baseBytes, 1))
-}
 
 // paceCollector starts a collection when the heap has grown by minGrowthBytes or GOGC=100, whichever is
 // larger. The runtime would start one a few megabytes below its goal, and make a goroutine that then allocates
@@ -76,9 +63,8 @@ func paceCollector(ctx context.Context, pages *prefaulter) {
 		// The collector scales its roots by GOGC too.
 		scaledBytes := max(liveBytes+stackBytes, minLiveBytes)
 		growthBytes := max(scaledBytes, minGrowthBytes, reservedBytes.Load())
-		extraBytes, interval := computeExtraGrowth(resource.GetProcessorLimit(), resource.GetMemoryLimit())
-		maxGrowthBytes := max(growthBytes, minGrowthBytes+extraBytes)
-		if time.Since(collectedAt) < interval {
+		maxGrowthBytes := max(growthBytes, minGrowthBytes+extraGrowthBytes*uint64(min(resource.GetProcessorLimit(), maxProcessorCount)-1))
+		if time.Since(collectedAt) < collectionInterval {
 			growthBytes = maxGrowthBytes
 		}
 		softLimit := getSoftLimit()

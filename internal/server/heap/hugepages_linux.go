@@ -8,13 +8,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxAdvisedBytes bounds the address range that gets huge pages.
+const maxAdvisedBytes = 2 << 30
+
 // adviseHugePages marks the start of the heap for transparent huge pages, which many distributions
 // grant only on request. The runtime has no such setting, but it allocates the lowest free addresses
 // first, and the mark outlives the object. journal/cpu-per-booking.md has the gain.
 // It returns the ascending addresses of the marked chunks.
 func adviseHugePages(byteCount uint64) (addresses []uintptr) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	chunks := make([][]byte, byteCount/advisedChunkBytes)
+	chunks := make([][]byte, min(byteCount, maxAdvisedBytes)/advisedChunkBytes)
 	for index := range chunks {
 		chunks[index] = make([]byte, advisedChunkBytes)
 		markHugePages(chunks[index])
