@@ -95,6 +95,20 @@ In `loadbench` with 16 sites and saturated executors (`-rate 24000 -procedure-co
 
 The first version judged the disk by its mean sync. Each pause raised that, so nodes often lost their headroom, and at 12,000 a second the median gained 0 to 4 ms. The rule now takes the median sync.
 
+## On 40 machines
+
+`mix` at 62,000 a second on machines of 8 cores, one run each. 38 nodes had headroom.
+
+| intervals | length | booking p50 / p99 | quote p50 / p99 | last call's overhead, ms | node CPU a booking, ms |
+| --- | --- | --- | --- | --- | --- |
+| Halved | 120 s | 138 / 362 | 155 / 283 | 45 | 0.75 |
+| Halved, with rarer collections | 120 s | 137 / 274 | 154 / 256 | 43 | 0.76 |
+| Not halved | 40 s | 144 / 208 | 167 / 243 | 49 | 0.66 |
+
+The medians gain 6 and 12 ms, for 13% more CPU and a quarter more time in the machines' network tunnel. **The p99 shows no gain, and the run without the change had the best one.** Three runs of `uneven` on one build had a p99 of 218, 266 and 344,
+so these runs cannot tell whether the added frames lengthen the tail on busy hosts. We kept the change for the medians. Alternating runs of equal length would settle it.
+
 ## What stands in the way
 
-On the quiet machine a booking takes 116 ms against a limit of 110. On the 40 machines, the tail comes from leaders whose host withholds processors, and two fifths of it from [garbage collections on such hosts](garbage-collection.md#collections-on-busy-hosts).
+On the quiet machine a booking takes 116 ms against a limit of 110. On the 40 machines the last call still has 45 ms of overhead against 23, because it is the slowest of 17 calls on a real network and on busy hosts.
+The tail comes in bursts from leaders whose host withholds processors, sometimes [during a garbage collection](garbage-collection.md#collections-on-busy-hosts). Two such machines were last for 44% of the late bookings.

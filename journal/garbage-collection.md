@@ -74,3 +74,6 @@ Loops and executors waited 8 to 28 ms at a time, for several causes: a deschedul
 | --- | --- |
 | `GOMAXPROCS` 4 in place of 7 during a collection | In that set-up with a collection every 1.5 s, the p99 was 143, 188 and 807 ms against 140, 111 and 165, on a noisy machine. Dropped. |
 | No markers on idle processors | Go 1.26 omits them only in the collection that it starts itself after two minutes. |
+| Up to 2.4 GiB of growth and 60 s between collections on large machines ("Collect garbage less often on large machines", reverted) | One pair of 120 s on the 40 machines: 114 collections against 283, and a p99 of 274 ms against 362, but runs of one build differ as much. The largest node had 2.7 GiB against 1.4. Three pairs on a quiet machine showed no gain. |
+
+With rarer collections, late bookings still came in bursts, and 1.4% were late against 2.5%. So a collection is only one of the occasions on which a busy host stalls a leader.
