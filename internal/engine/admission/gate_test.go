@@ -163,7 +163,7 @@ func TestNegativeOverheadKeepsTheRoundTrip(t *testing.T) {
 
 func TestRetryHintGrowsWithTheRefusedShare(t *testing.T) {
 	const duration = 2400 * time.Millisecond
-	for arrivalsPerRefusal, expected := range map[int]time.Duration{1: duration / 3, 2: duration / 3, 4: duration / 6, 20: minRetryAfter} {
+	for arrivalsPerRefusal, expected := range map[int]time.Duration{1: duration / 3, 2: duration / 6, 20: minRetryAfter} {
 		g := newTestGate()
 		var hint time.Duration
 		for g.now <= duration {
@@ -175,7 +175,7 @@ func TestRetryHintGrowsWithTheRefusedShare(t *testing.T) {
 			g.runFor(time.Millisecond, false)
 		}
 		if (hint - expected).Abs() > time.Millisecond {
-			t.Errorf("the hint is %s after 1 in %d first attempts was refused twice for %s, expected %s", hint, arrivalsPerRefusal, duration, expected)
+			t.Errorf("the hint is %s after 1 in %d first attempts was refused for %s, expected %s", hint, arrivalsPerRefusal, duration, expected)
 		}
 	}
 }

@@ -21,13 +21,12 @@ type overload struct {
 	arrivalDuration time.Duration
 	// refusedPriority is the mean of the latest refusals.
 	refusedPriority Priority
-	// arrivalCount counts the first attempts since start, and refusedCount the refusals. Only Gate.anyOverload has an arrivalCount.
+	// arrivalCount and refusedCount count first attempts since start. Only Gate.anyOverload has an arrivalCount.
 	arrivalCount, refusedCount int
 }
 
-// getBacklog returns the refusals, as the time in which that many first attempts arrive. A failover that refuses a few
-// requests for seconds leaves a small backlog, which the clients can still retry. Refused retries count, because each takes
-// processor time from the admitted work.
+// getBacklog returns the refused first attempts, as the time in which that many arrive. A failover that refuses a
+// few of them for seconds leaves a small backlog, which the clients can still retry.
 func (o *overload) getBacklog() time.Duration {
 	if o.refusedCount >= o.arrivalCount {
 		return o.arrivalDuration
@@ -71,9 +70,9 @@ func (o *overload) recordRefusal(now time.Duration, waiter *Waiter, isSilent boo
 	const refusalWeight = 0.1
 	o.refusedPriority += refusalWeight * (waiter.Priority - o.refusedPriority)
 	o.end = now + overloadMemory
-	o.refusedCount++
 	if !waiter.IsRetry {
 		o.arrivalDuration = now - o.start
+		o.refusedCount++
 	}
 	duration := o.getBacklog()
 	if isSilent {
