@@ -25,6 +25,8 @@ It revokes 78 bookings and 41 cancels, so the peak needs about 1,200.
 Without relays the limit is 4,096, like that on cancelled calls. That covers about 200,000 bookings a second. The rule is unchanged, and a revocation is issued only if its transaction blocks another, so the bytes follow the load.
 `TestRevocationEvictedAtCap` now stalls 4,200 transactions, and requires that 4,096 are revoked.
 
+In one later `site-outage` on forty machines, the slowest request took 1.54 s, and 1 of 2.0 million bookings failed. That build had other changes too, and the killed node had offloaded its transactions.
+
 ## What remains
 
 With relays each coordinator keeps its [small share](hop-batches.md#revocations-after-an-outage), so such requests still take 3 s there.
