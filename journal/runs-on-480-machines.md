@@ -106,3 +106,30 @@ With default placement, the larger machines logged about 700 transfers of leader
 ## Third set of machines
 
 Does the cluster carry 60,000 a second with default settings, for long enough that balancing acts, once lateness no longer moves leaders and relays? What does three times that rate do?
+
+The commit is 0915f0c1, with default settings, on other machines of the same sizes. With one machine paused for 10 s, the new cluster was healthy **16 s** after the first process started. Both runs verified, and neither was void.
+
+| `mix` | goodput | booking p50 / p99, ms | failed | quote p50 / p99, ms | node cores | socket writes a second | messages a booking |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| From idle to 60,000/s, for 120 s | **58,385** | 224 / 1,132 | 0.04% | 338 / 1,439 | 212 | 636,000 | 77 |
+| Then 180,000/s, for 12 s | **67,419** | 5,001 / 5,038 | 61% | 5,001 / 5,001 | 227 | | 79 |
+
+**The cluster carries the rate, and keeps it in an overload.** Sold-out voyages rejected 2.7% of the first run's bookings. In the second, the generators did not send 56%, because too many were in flight.
+The first set committed 41,604 a second, but on other machines and after several runs, so the pair is not a controlled comparison.
+
+| at 60,000/s | |
+| --- | --- |
+| A booking's stages, p50 / p99 in ms | admission 0 / 176; before the last call 0 / 256; wide area 68 / 80; procedure 0 / 112; **batching, relays and replication 116 / 544**; after the call 9 / 22; decision 16 / 62 |
+| A quote at the shard | 200 / 800 |
+| % of the median machine of two cores | the nodes compute 19, and are in the kernel 8; tunnel 21; disk 2; withheld 5; idle 41 |
+| Connections of a node | 33 on average, and at most 128 |
+
+## What stands in the way
+
+**T9 is missed:** the p99 is 9.6 times the limit and 2.8 times the target, and no more than 500 machines could be had. T23's goodput and start hold in this one run, but not its readiness after the load.
+45 s after the load, all nodes answered, but one was slow and a replica was moving, so `status` said `degraded`.
+
+- No node was last for even 1% of the late bookings. The five most frequent were on machines of one core, which three nodes share with the tunnel.
+- The tail has episodes. Goodput fell to about 45,000 for 3 s at second 55, and to 50,000 for 2 s at second 98. In the other seconds the slowest request still took 0.7 s or more.
+- Placement still changes under an even load. Over both runs, the larger machines logged 208 changes of relays, 205 transfers of leadership, 57 moved replicas and 7 splits. We did not test whether those cause the episodes.
+- The faults have run only on the first set, at 9,000 a second.

@@ -73,7 +73,7 @@ The latencies of `uneven` omit requests for exhausted records, but its stages in
 `site-outage --fault kill` ran beside `uneven` for 40 s, with a steal of 1.3 and 4.9. Bookings had a p50 of 187 ms and a p99 of 1,237 ms, and 334 of 2.0 million failed. The last lock went in 0.44 s.
 T7 is missed: 90% of the bookings were timely again only after 9 s, and the slowest request took 5.1 s.
 
-**The node's return hurt as much as its death.** From 4 s after the restart until the end, 9 s later, only a fifth to two thirds of the bookings were timely. The restarted node used 5.5 cores. We did not trace that.
+**The node's return hurt as much as its death.** From 4 s after the restart until the end, 9 s later, only a fifth to two thirds of the bookings were timely. Its log shows that its coordinator took the leadership back before the node had caught up, and then refused requests.
 
 ## Three cores
 
@@ -89,3 +89,48 @@ Neither collapsed. The newer commit was slower, but it also had more steal, so o
 ## After the changes
 
 Do the changes since 05db98d2 lower the p99 of `uneven` and `mix` on such machines, in turn with that commit and b7c16c1d? Do rarer garbage collections and the halved intervals help there, and is a site's outage shorter?
+
+The new commit is 0915f0c1. These are 40 other servers, whose hosts withheld less, so compare only within this section. The rows are in the order of the runs. Every run verified, and none was void.
+
+| run | booking p50 / p99, ms | quote p50 / p99 | cancel p99 | exhausted records: p99; failed | node CPU, ms | bytes between nodes | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **`uneven`, 60,000/s for 45 s** | | | | | | | |
+| 05db98d2 | 144 / 402 | 174 / 328 | 451 | 1,180; 15% | 0.77 | 7,150 | 0.5, 2.6 |
+| **0915f0c1** | 137 / **266** | 156 / 271 | 324 | 854; 0.17% | 0.83 | 7,536 | 0.6, 4.3 |
+| b7c16c1d | 144 / 427 | 167 / 406 | 504 | 2,732; 27% | 0.75 | 7,723 | 0.4, 4.3 |
+| **0915f0c1** | 138 / **218** | 157 / 250.2 | 289 | 834; 0.09% | 0.85 | 7,519 | 0.6, 4.7 |
+| **0915f0c1**, with a profile of one node | 143 / **344** | 158 / 331 | 405 | 1,078; 0.93% | 0.85 | 7,523 | 0.7, 4.0 |
+| **`mix`, 62,000/s** | | | | | | | |
+| 05db98d2, 45 s | 147 / 256 | 172 / 262 | 345 | | 0.65 | 6,153 | 0.5, 3.7 |
+| **0915f0c1**, 120 s | 138 / **362** | 155 / 283 | 409 | | 0.75 | 6,576 | 0.6, 3.4 |
+| The same with rarer collections, 120 s | 137 / 274 | 154 / 256 | 338 | | 0.76 | 6,553 | 0.6, 4.0 |
+| The same without halved intervals, 40 s | 144 / 208 | 167 / 243 | 291 | | 0.66 | 6,180 | 0.7, 4.6 |
+
+No ordinary booking of `uneven` failed on the new commit, against 7 and 54 on the old ones. Its `mix` had a goodput of 60,386 and one failure.
+
+- **`uneven` is better in all three runs, at 2.0 to 3.1 times the limit, but misses the service level.** The second run missed it only by the quotes' 0.2 ms. Requests for exhausted records met their target in two of three.
+- **`mix` shows no gain at p99.** Its new run is the longer one. In its three parts of 40 s, 2.2, 1.0 and 4.5% of the bookings were late, against 1.2% in the old run. A generator also paused for 0.9 s.
+- **Halved intervals** gain 6 ms at the median and 12 ms for quotes, for 13% more node CPU and a quarter more time in the tunnel. The run without them was the only one to meet the service level.
+- **Rarer collections** doubled the memory. Runs of one build differ as much as either variant does from it, so single runs cannot rank their tails.
+
+| a booking of 0915f0c1: p50 / p99, ms | `uneven`, first | second | third | `mix` |
+| --- | --- | --- | --- | --- |
+| Admission | 0 / 2 | 0 / 0 | 0 / 5 | 0 / 22 |
+| Before the last call | 0 / 108 | 0 / 104 | 0 / 144 | 0 / 96 |
+| Wide-area delay of the last call | 76 / 80 | 76 / 80 | 72 / 80 | 72 / 80 |
+| Its procedure, with waits for locks | 0 / 120 | 0 / 120 | 0 / 128 | 0 / 36 |
+| Its batching, queues and replication | 34 / 144 | 34 / 116 | 38 / 128 | 34 / 176 |
+| After the call | 2 / 9 | 2 / 9 | 3 / 9 | 2 / 9 |
+| Decision | 16 / 28 | 16 / 28 | 16 / 28 | 16 / 26 |
+| A quote at the shard | 76 / 152 | 76 / 144 | 72 / 128 | 72 / 128 |
+
+In the second `uneven`, the median machine computed for 10% of its time and was in the kernel for 4%. It spent 12% in the tunnel, waited 1% for the disk, lost 9% to its host, and idled for 63%.
+
+`site-outage --fault kill` beside `uneven` then met all that T7 requires. Recovery took 1.39 s, one of 2.0 million bookings failed, the slowest request took 1.54 s, and the p99 was 303 ms.
+The killed node had no open transaction, though, against 1,702 in the first run, so this was the easier case.
+
+## What stands in the way
+
+The machines still mostly wait, and the tail comes in episodes. In most seconds under 1% of the bookings are late, and in a few 10 to 48%.
+Two machines that lost about 2 cores each were last for 44% of the late bookings of `mix`. In `uneven`, the busiest site was last for 19 to 52% of them, with no executor over 51% busy.
+A quote still waits at the shard for 72 to 76 ms at the median, which leaves its p99 no room below 250 ms.
