@@ -1,10 +1,12 @@
 package benchmark_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 // Half of the bookings need one of two sold-out voyages, and half need both. Cancels refund a part of the demand.
@@ -27,4 +29,24 @@ func TestBookingOfTwoScarceVoyagesCommits(t *testing.T) {
 	if 3*r.commitCounts["both"] < r.commitCounts["one"] {
 		t.Errorf("%d bookings of both voyages committed, and %d of one", r.commitCounts["both"], r.commitCounts["one"])
 	}
+}
+
+// Equal numbers of bookings need the exhausted account, both sold-out voyages, and all three records.
+func TestBookingOfThreeScarceRecordsCommits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 40 engines")
+	}
+	const rate, duration = 100, 10 * time.Second
+	r := startScarceRun(t, scarceWorkload{accountRate: 2 * rate, voyageRate: 2 * rate, cancelRatio: 0.2}, 1)
+	r.runClient(r.createInventory)
+	for _, class := range []string{"one", "two", "three"} {
+		r.scheduleClass(class, rate, duration, func() freight.Booking { return r.drawBooking(class != "two", class != "one") })
+	}
+	r.scheduleEvent(3*time.Second, func() { clear(r.commitCounts) })
+	r.runEvents()
+	var violation error
+	if 3*r.commitCounts["three"] < r.commitCounts["two"] {
+		violation = fmt.Errorf("the commits by the number of scarce records are %v", r.commitCounts)
+	}
+	knownbug.ExpectFailure(t, "three-scarce-records-rarely-commit", violation)
 }
