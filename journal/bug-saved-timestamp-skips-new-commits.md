@@ -18,7 +18,7 @@ Later plans inherit it. The feed also refuses a start more than 1 s above every 
 
 **The step is no age.** It would expire the feed's changes and the retained outcomes at once. A node that replaces a lost one lacks the plan, so the plan cannot correct the ages. Each coordinator
 already logs its closed timestamp at the start of a generation, and a clock that is a year above that shows the step. So no entry changed. A generation that has really run for a year is mistaken for a step
-during one retention period, which only delays deletions.
+during one day and one retention period, which only delays deletions.
 
 **What remains.** `eager` takes no step, because its clock must follow the wall clock. Two sides that recover without knowing of each other take equal steps. Timestamps start again after a restore,
 so a consumer that starts late with one of the replaced cluster is not refused.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
@@ -40,10 +41,12 @@ func (s *Server) isGenerationLogged() bool {
 }
 
 // OmitRecoverySteps lowers cutoff, which is a running time before the reading now, by each clock.RecoveryStep in between.
-// A generation that has run for that long is mistaken for one that began with a step, which only delays a deletion.
+// A generation that has run for about that long is mistaken for one that began with a step, which only delays a deletion.
 func (l *Log) OmitRecoverySteps(cutoff, now clock.Timestamp) clock.Timestamp {
+	// A step begins at the highest applied reading. The start of a generation follows the log's uncommitted end, so it can be higher.
+	const maxStartLag = 24 * time.Hour
 	for _, start := range slices.Backward(l.generations) {
-		steps := max(now.Sub(start.timestamp), 0).Truncate(clock.RecoveryStep)
+		steps := max(now.Sub(start.timestamp)+maxStartLag, 0).Truncate(clock.RecoveryStep)
 		if cutoff >= start.timestamp.Add(steps) {
 			break
 		}

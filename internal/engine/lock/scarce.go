@@ -220,7 +220,10 @@ func (l *recordLocks) getLongestWait(now clock.Timestamp) time.Duration {
 // increases. If one of them timed out, its other counters would have to assign their stock again.
 func (table *Table) getTimeoutExtension(request *Request) time.Duration {
 	if request.own.hasRequired && request.Record.locks.hasUnfinishedIncreases() {
-		return table.Scarcity.Epochs.Period / 2
+		// A request from before the scarcity already has a later deadline.
+		epochs := table.Scarcity.Epochs
+		excess := max(request.deadline.Sub(request.since)-epochs.GetTimeout(), 0)
+		return max(epochs.Period/2-excess, 0)
 	}
 	return 0
 }

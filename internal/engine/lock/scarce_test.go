@@ -216,6 +216,17 @@ func TestPendingIncreaseExtendsTheTimeoutOfADecrease(t *testing.T) {
 	f.requireResult(waiter, txerror.Conflict)
 }
 
+func TestPendingIncreaseExtendsNoWaitFromBeforeTheScarcity(t *testing.T) {
+	f, failure, refund := newIntakeFixture(t)
+	f.table.Release(failure.Transaction)
+	f.requireResult(refund, succeeded)
+	waiter := f.requireWaiting(f.submitRequired(5, 1))
+	waiter.deadline = clock.Timestamp(f.table.Scarcity.Epochs.GetTimeout()) + testEpoch
+	if extension := f.table.getTimeoutExtension(&waiter.Request); extension != 0 {
+		t.Errorf("a wait that already exceeds the extended timeout gets %v more", extension)
+	}
+}
+
 func TestBlockedIntakeRetriesOneIncrease(t *testing.T) {
 	f, failure, first := newIntakeFixture(t)
 	refunds := []*testRequest{first}
