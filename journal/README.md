@@ -474,6 +474,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Offloading fed an overload](bug-offloading-feeds-overload.md)
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
+- [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)
 - [A few requests took over 3 s after a kill at the peak rate](bug-revocation-limit-at-peak.md)

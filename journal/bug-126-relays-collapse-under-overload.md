@@ -71,3 +71,5 @@ At 2,000 a second on 48 uneven machines without an overload, booking p50/p99 was
 
 `TestOverloadedRelaysCollapse` in internal/simulation/loadbench and `TestSiteWindowRefusesOnlyIfSeveralGroupsAreLate` in internal/engine/admission, each with a mutant.
 `TestClosedTimestampsDoNotGrowWithTheShards` was expected to fail until [a later change](closed-timestamps-for-each-site.md).
+
+Once closed timestamps were sent for each site, the first test passed without the rarer periodic messages: 476 a second against 737. At eight times the capacity it is 198 against 627, so the test has that case too.

@@ -15,13 +15,18 @@ func TestOverloadedRelaysCollapse(t *testing.T) {
 	t.Parallel()
 	const cluster = "-sites 4 -machines 6 -max-direct-machines 0 -cores 1 -kibibyte-cost 1ms -proposal-interval 20ms -timeout 3s -records-per-site 1000 "
 	const capacity, minRatio = 500, 0.8
-	report := runBenchmark(t, fmt.Sprint(cluster, "-warm-up 3s -duration 3s -rate ", 4*capacity))
-	if report.Goodput < minRatio*capacity {
-		t.Errorf("goodput is %.0f/s at four times the capacity, expected at least %.0f/s", report.Goodput, minRatio*capacity)
-	}
-	// An overload must be refused, and not time out in the relays.
-	if limit := findBookings(report).Count / 5; report.OutageAborts > limit {
-		t.Errorf("%d attempts have ended unavailable or expired, expected at most %d", report.OutageAborts, limit)
+	for _, factor := range []int{4, 8} {
+		t.Run(fmt.Sprint(factor, " times the capacity"), func(t *testing.T) {
+			t.Parallel()
+			report := runBenchmark(t, fmt.Sprint(cluster, "-warm-up 3s -duration 3s -rate ", factor*capacity))
+			if report.Goodput < minRatio*capacity {
+				t.Errorf("goodput is %.0f/s, expected at least %.0f/s", report.Goodput, minRatio*capacity)
+			}
+			// An overload must be refused, and not time out in the relays.
+			if limit := findBookings(report).Count / 5; report.OutageAborts > limit {
+				t.Errorf("%d attempts have ended unavailable or expired, expected at most %d", report.OutageAborts, limit)
+			}
+		})
 	}
 }
 
