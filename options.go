@@ -41,8 +41,9 @@ func SkipLocked() LockOption {
 // In return an exhausted counter answers any number of requests while others refund it. An ErrOutOfBounds stays
 // true until the transaction ends, as it does without this option.
 //
-// An operation that is interrupted because its activity was aborted or cancelled does not count as failed. One whose
-// subtransaction or call times out or is lost does, even after its success, once the caller has learned of its start.
+// An operation that is interrupted because its activity was aborted or cancelled does not count as failed. A
+// subtransaction or call prevents the commit if it times out or is lost while it holds a required operation, even a
+// successful one, or starts one after its timeout. A caller must have learned of the operation's start by then.
 // In an interactive transaction, a refusal for overload aborts the transaction. After an error that no shard has
 // decided, a Session whose top-level handle is shared, or that was resumed, aborts the whole transaction at once. Its
 // error is ErrOutcomeUnknown unless the coordinator confirms that abort, because another holder may then commit.

@@ -61,6 +61,8 @@ type Session struct {
 	bodyDeadline time.Time
 	// blockedCount counts the goroutines in an operation.
 	blockedCount atomic.Int32
+	// hasLostResult reports a result that was lost other than by a cancellation, so that no code has chosen to abort s.
+	hasLostResult atomic.Bool
 	// renewalLink belongs to the renewer of client.
 	renewalLink container.Link[*Session]
 	receipts    receiptList
@@ -270,8 +272,8 @@ func (s *Session) sendAbort(ctx context.Context) error {
 		s.recordFailure(cause)
 	}
 	request := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(s.holder.id)}
-	if s.parent != nil && hasTimedOut(ctx) {
-		request.Arguments = []byte(protocol.AbortAfterTimeout)
+	if s.hasLostResult.Load() || s.parent != nil && hasTimedOut(ctx) {
+		request.Arguments = []byte(protocol.AfterTimeout)
 	}
 	response, err := s.sendUntilDecided(context.WithoutCancel(ctx), request, abortTimeout, nil)
 	// The context of a subtransaction ends only now. The cancellation of a required operation that overtook the abort

@@ -110,7 +110,11 @@ func (c *sessionChild) waitUntilDone(ctx context.Context) {
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		c.interrupt(txerror.ConvertContext(ctx))
+		cause := error(txerror.ConvertContext(ctx))
+		if hasTimedOut(ctx) {
+			cause = waitTimeoutError{cause}
+		}
+		c.interrupt(cause)
 		<-c.done
 	}
 }

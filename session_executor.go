@@ -2,6 +2,7 @@ package fencetx
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -72,8 +73,24 @@ func (e sessionExecutor) StartCall(ctx context.Context, call nodeapi.Call) nodea
 		}
 		response, err := s.sendCall(ctx, protocol.Request{Kind: kind, Shard: call.Shard, ChildID: c.id,
 			Procedure: call.Procedure, Arguments: call.Arguments, Timeout: call.Timeout, IsLongRunning: call.IsLongRunning})
+		if err != nil && string(response.Result) == protocol.AbandonedRequired {
+			return nil, cmp.Or(e.resolveAbandonedCall(ctx, c), err)
+		}
 		return response.Result, err
 	})
+}
+
+// resolveAbandonedCall follows the end of ctx during the call c, which holds a required operation. A timeout counts
+// as the failure of that operation, and a cancellation discards it.
+func (e sessionExecutor) resolveAbandonedCall(ctx context.Context, c *sessionChild) error {
+	if hasTimedOut(ctx) {
+		return e.FailRequirement(ctx)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	// After an error the operation counts only if an enclosing subtransaction times out.
+	_, _ = e.session.sendOperation(ctx, protocol.Request{Kind: protocol.RequestCancelChild, ChildID: c.id})
+	return nil
 }
 
 func (e sessionExecutor) RunCalls(ctx context.Context, calls []nodeapi.Call, results []nodeapi.Result) {

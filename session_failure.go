@@ -20,6 +20,9 @@ func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		code = CodeCanceled
 	}
+	if ctx.Err() == nil || hasTimedOut(ctx) {
+		s.hasLostResult.Store(true)
+	}
 	failure := txerror.New(code, "transaction %s cannot commit, because the result of an operation was lost: %v", s.handle.Transaction, err)
 	return s.preventCommit(ctx, failure, addContextError(ctx, failure))
 }

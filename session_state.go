@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 )
@@ -121,8 +122,14 @@ func (s *Session) markDiscarded(ctx context.Context) {
 
 // hasTimedOut also reports the context of a future whose Wait has timed out.
 func hasTimedOut(ctx context.Context) bool {
-	return errors.Is(ctx.Err(), context.DeadlineExceeded) || errors.Is(context.Cause(ctx), context.DeadlineExceeded)
+	_, isWaitTimeout := errors.AsType[waitTimeoutError](context.Cause(ctx))
+	return isWaitTimeout || nodeapi.HasTimedOut(ctx)
 }
+
+// waitTimeoutError is the cause of the context of a future whose Wait has timed out.
+type waitTimeoutError struct{ error }
+
+func (e waitTimeoutError) Unwrap() error { return e.error }
 
 // recordFailure prevents the commit of s and stops its renewal.
 func (s *Session) recordFailure(failure error) {

@@ -71,8 +71,8 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		e.runtime.HandleWithdraw(m)
 	case *protocol.RequiredFailure:
 		e.runtime.HandleRequiredFailure(from, m)
-	case *protocol.RequiredStart:
-		e.runtime.HandleRequiredStart(from, m)
+	case *protocol.RequiredHeld:
+		e.runtime.HandleRequiredHeld(from, m)
 	case *protocol.RequiredFailureAck:
 		e.runtime.HandleRequiredFailureAck(m)
 	case *protocol.CallStatus:

@@ -83,7 +83,7 @@ func newSampleMessages() []Message {
 		&WallClock{WallClockQuery: WallClockQuery{Round: 3, ExecutorIndex: 4}, Reading: 5},
 		&RequiredFailure{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Status: RequiredUndecided},
 		&RequiredFailureAck{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
-		&RequiredStart{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}},
+		&RequiredHeld{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, IsHeld: true},
 		&CallStatus{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, Wait: "record"},
 		&SplitPage{Target: 3, Attempt: SplitAttempt{Term: 4, Number: 5}, Index: 7, AckedCount: 6, Data: []byte("page")},
 		&SplitAck{Source: 3, Attempt: SplitAttempt{Term: 4, Number: 5}, PageCount: 6, IsLost: true, IsComplete: true,

@@ -82,27 +82,33 @@ func (m *RequiredFailureAck) Encode(w *wire.Writer) { putActivityID(w, m.Activit
 // Decode implements Message.
 func (m *RequiredFailureAck) Decode(r *wire.Reader) { m.Activity = getActivityID(r) }
 
-// RequiredStart tells the caller of a running procedure that its subtree has started its first required operation.
-type RequiredStart struct{ Activity ActivityID }
+// RequiredHeld tells the caller of a running procedure whether its subtree has a required operation that no code has discarded.
+type RequiredHeld struct {
+	Activity ActivityID
+	IsHeld   bool
+}
 
-// MessageRequiredStart is the kind of RequiredStart.
-const MessageRequiredStart MessageKind = 47
+// MessageRequiredHeld is the kind of RequiredHeld.
+const MessageRequiredHeld MessageKind = 47
 
-var _ = registerMessage[RequiredStart]()
+var _ = registerMessage[RequiredHeld]()
 
 // GetKind implements Message.
-func (*RequiredStart) GetKind() MessageKind { return MessageRequiredStart }
+func (*RequiredHeld) GetKind() MessageKind { return MessageRequiredHeld }
 
 // GetRouting implements Message.
-func (m *RequiredStart) GetRouting() Routing {
+func (m *RequiredHeld) GetRouting() Routing {
 	return Routing{Address: Address{Receivers: AllReceivers}, Stream: getTransactionStream(m.Activity.Transaction)}
 }
 
 // IsValid implements Message.
-func (*RequiredStart) IsValid(KnownIDs) bool { return true }
+func (*RequiredHeld) IsValid(KnownIDs) bool { return true }
 
 // Encode implements Message.
-func (m *RequiredStart) Encode(w *wire.Writer) { putActivityID(w, m.Activity) }
+func (m *RequiredHeld) Encode(w *wire.Writer) {
+	putActivityID(w, m.Activity)
+	w.PutBool(m.IsHeld)
+}
 
 // Decode implements Message.
-func (m *RequiredStart) Decode(r *wire.Reader) { m.Activity = getActivityID(r) }
+func (m *RequiredHeld) Decode(r *wire.Reader) { m.Activity, m.IsHeld = getActivityID(r), r.GetBool() }

@@ -65,9 +65,14 @@ const CancelUnread = "unread"
 // The rest of the Arguments is the sender's holder ID, which is also the Arguments of its aborts of Handle itself.
 const AbortTopLevel = "top-level"
 
-// AbortAfterTimeout is the Arguments of a RequestAbort for a subtransaction whose timeout has passed in the client. The
-// required operations that it interrupts count as failed.
-const AbortAfterTimeout = "timeout"
+// AfterTimeout is the Arguments of a RequestAbort for a subtransaction that has timed out in the client, or has lost a
+// result. The required operations that it holds count as failed. It is also the Arguments of a RequestCancelChild that
+// follows AbandonedRequired.
+const AfterTimeout = "timeout"
+
+// AbandonedRequired is the Result, beside the error, of a cancelled call that holds a required operation. The handle
+// still holds that. A RequestCancelChild for the call discards it, and one with AfterTimeout makes it count as failed.
+const AbandonedRequired = "required"
 
 // EncodeKeepParent returns the Arguments of a RequestBeginChild with Request.FailsParent, and of the RequestAbort that
 // discards that subtransaction, while it is open, without failing its parent. Both need the same key. For the key 0,

@@ -2397,6 +2397,9 @@ type AbortRequest struct {
 	KeepParent bool `protobuf:"varint,2,opt,name=keep_parent,json=keepParent,proto3" json:"keep_parent,omitempty"`
 	// keep_parent has no effect unless this is not 0 and equals the keep_parent_key of the subtransaction's BeginChild.
 	KeepParentKey uint64 `protobuf:"fixed64,3,opt,name=keep_parent_key,json=keepParentKey,proto3" json:"keep_parent_key,omitempty"`
+	// The client aborts this subtransaction because of a timeout. If it holds a required operation, the transaction
+	// can then no longer commit. Without this field, the abort discards that operation. It overrides keep_parent.
+	AfterTimeout  bool `protobuf:"varint,4,opt,name=after_timeout,json=afterTimeout,proto3" json:"after_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2450,6 +2453,13 @@ func (x *AbortRequest) GetKeepParentKey() uint64 {
 		return x.KeepParentKey
 	}
 	return 0
+}
+
+func (x *AbortRequest) GetAfterTimeout() bool {
+	if x != nil {
+		return x.AfterTimeout
+	}
+	return false
 }
 
 type AbortResponse struct {
@@ -3850,12 +3860,13 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\".\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"o\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\"\x94\x01\n" +
 	"\fAbortRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1f\n" +
 	"\vkeep_parent\x18\x02 \x01(\bR\n" +
 	"keepParent\x12&\n" +
-	"\x0fkeep_parent_key\x18\x03 \x01(\x06R\rkeepParentKey\">\n" +
+	"\x0fkeep_parent_key\x18\x03 \x01(\x06R\rkeepParentKey\x12#\n" +
+	"\rafter_timeout\x18\x04 \x01(\bR\fafterTimeout\">\n" +
 	"\rAbortResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.fencetx.v1.OutcomeR\aoutcome\"+\n" +
 	"\x11GetOutcomeRequest\x12\x16\n" +

@@ -54,6 +54,8 @@ export class Lifecycle {
   readonly #controller = new AbortController();
   readonly #pendingOperations = new Set<Operation<unknown>>();
   #state: State = { name: "open" };
+  /** No code has chosen the abort, so it must not discard a required operation. */
+  #isAbortAfterTimeout = false;
   #pendingCommit: Promise<bigint> | undefined;
   #pendingAbort: Promise<FencetxError | undefined> | undefined;
 
@@ -160,6 +162,17 @@ export class Lifecycle {
     }
     this.#preventCommit(newRollbackOnlyError(error));
     void this.#confirmAbort();
+  }
+
+  /** recordLostResult precedes recordFailure for a result that a timeout or a fault has lost, and not a cancellation. */
+  recordLostResult(): void {
+    if (this.#hasFailed()) {
+      return;
+    }
+    this.#isAbortAfterTimeout = true;
+    if (this.#failsParent) {
+      this.#parent?.recordLostResult();
+    }
   }
 
   /** recordTopLevelAbort follows the coordinator's answer that the whole transaction has aborted. */
@@ -351,9 +364,10 @@ export class Lifecycle {
   }
 
   async #sendAbort(keepParent: boolean): Promise<FencetxError | undefined> {
+    const request = { handle: this.handle, keepParent, keepParentKey: this.#keepParentKey, afterTimeout: this.#isAbortAfterTimeout };
     try {
       const { message } = await runWithRetries(abortPolicy, { timeoutMs: abortTimeoutMs }, (attempt) =>
-        this.#channel.sendRequest(method.abort, { handle: this.handle, keepParent, keepParentKey: this.#keepParentKey }, attempt),
+        this.#channel.sendRequest(method.abort, request, attempt),
       );
       if (message.outcome === Outcome.COMMITTED) {
         return newAlreadyCommittedError();

@@ -401,6 +401,9 @@ export class Transaction {
       return error;
     }
     const failure = isLost ? convertLostResponse(error, signal) : convertUnknownHandle(error);
+    if (isLost && (!signal?.aborted || signal.reason?.name === "TimeoutError")) {
+      this.#lifecycle.recordLostResult();
+    }
     this.#lifecycle.recordFailure(failure);
     return failure;
   }

@@ -50,7 +50,7 @@ func (a *Activity) runAccess(group ident.GroupID, operation *protocol.Operation,
 		return a.runAccessCall(group, operation, caller)
 	}
 	if operation.IsRequired && a.phase == phaseRunning {
-		a.recordRequiredStart()
+		a.addRequiredCount(1)
 	}
 	access := &r.access
 	*access = lock.Access{Operation: *operation}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -168,7 +169,7 @@ func (a *Activity) runBody() {
 
 	var result []byte
 	var failure *txerror.Error
-	hasReturned := false
+	hasReturned, hasTimedOut := false, false
 	defer func() {
 		if !hasReturned {
 			failure = a.describePanic(recover())
@@ -180,12 +181,18 @@ func (a *Activity) runBody() {
 		r.countBody(a.tree.id, -1)
 		a.countBodyEnd()
 		a.releaseReference()
+		if hasTimedOut {
+			a.self.recordTimeoutOrLoss()
+		}
 		a.handleReturn(result, failure)
 	}()
 	result, err := a.procedure(a, arguments)
 	failure = txerror.Convert(err)
 	if failure == nil {
 		a.checkBoundContext()
+	} else if a.boundContext != nil {
+		// The error of the body may overtake the interruption by its context.
+		hasTimedOut = nodeapi.HasTimedOut(a.boundContext)
 	}
 	hasReturned = true
 }
@@ -238,6 +245,8 @@ func (a *Activity) failActivity(err, childCause *txerror.Error) {
 	a.payload, a.err = nil, err
 	if a.self == nil {
 		a.tree.recordSerialTimeout(err)
+	} else {
+		a.self.discardRequiredAfterFailure()
 	}
 	if a.self == nil && a.tree.root != nil {
 		a.tree.root.beginAbort()

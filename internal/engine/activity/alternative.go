@@ -63,6 +63,7 @@ func (a *Activity) settleAlternatives() {
 			a.markRequiredFailure()
 		}
 	}
+	a.tree.reportRequiredHeld()
 }
 
 // mayAccessInPlace reports a local child of a called activity. The reply reports its writes whatever its outcome, so it

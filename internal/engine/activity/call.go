@@ -112,7 +112,7 @@ func (a *Activity) startCall(c *Child, call *Call, caller *callerContext, invali
 		return
 	}
 	if c.hasRequiredOperation {
-		a.recordRequiredStart()
+		a.addRequiredCount(1)
 	}
 	if isCompleted := c.tryCopies(call); isCompleted {
 		return

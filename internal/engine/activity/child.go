@@ -28,6 +28,8 @@ type Child struct {
 	extra  *childExtra
 	// waiterCount counts the goroutines in Wait.
 	waiterCount int32
+	// requiredCount is above 0 if a required operation has started in the subtree, and nothing below the child has discarded it.
+	requiredCount int32
 	// isAwaited reports that the child counts in its parent's awaitedCount until it finishes.
 	isAwaited bool
 	// isDecoding reports that the output has reached the parent's code before the child's acceptance.
@@ -36,10 +38,9 @@ type Child struct {
 	hasWrites bool
 	// hasUndecidedFailure marks a running selector with a required failure in an alternative, and a call that contains one.
 	hasUndecidedFailure bool
-	// containsRequiredOperation marks a subtransaction or a called procedure in whose subtree a required operation has started.
-	containsRequiredOperation bool
 	// omitsClient is hosting.Call.OmitsCaller.
-	omitsClient bool
+	omitsClient   bool
+	requiredState requiredState
 	call
 }
 

@@ -139,7 +139,7 @@ func (c *Child) bindContext(ctx context.Context) {
 	}
 	r := c.parent.tree.runtime
 	var unbind func() bool
-	r.runUnlocked(func() { unbind = r.watchContext(ctx, c.interruptChild) })
+	r.runUnlocked(func() { unbind = r.watchContext(ctx, c.interruptByContext) })
 	if c.isRunning() {
 		c.ensureExtra().unbindContext = unbind
 	} else {
@@ -157,6 +157,6 @@ func (a *Activity) checkBoundContext() {
 		r := a.tree.runtime
 		r.mutex.Lock()
 		defer r.unlockEngine()
-		a.self.interruptChild(cause)
+		a.self.interruptByContext(cause)
 	}
 }

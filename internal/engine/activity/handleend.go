@@ -68,7 +68,8 @@ func (a *Activity) commitOrAbort(request *protocol.Request, respond func(protoco
 	switch {
 	case isCommit:
 		a.handleReturn(nil, nil)
-	case string(request.Arguments) == protocol.AbortAfterTimeout:
+	case string(request.Arguments) == protocol.AfterTimeout && a.self != nil:
+		a.self.recordTimeoutOrLoss()
 		a.fenceActivity(errClientTimeout)
 	default:
 		a.fenceActivity(errClientAborted)

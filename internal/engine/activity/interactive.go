@@ -18,8 +18,8 @@ const maxHandles = 1 << 16
 // errClientAborted is the cause of an activity that its client aborted.
 var errClientAborted = txerror.New(txerror.Aborted, "the client aborted the transaction")
 
-// errClientTimeout replaces errClientAborted for protocol.AbortAfterTimeout.
-var errClientTimeout = txerror.NewTimeout(txerror.Aborted, "the client aborted the subtransaction after a timeout")
+// errClientTimeout replaces errClientAborted for protocol.AfterTimeout.
+var errClientTimeout = txerror.NewTimeout(txerror.Aborted, "the client aborted the subtransaction after a timeout or a lost result")
 
 // session is the part of a root that only an interactive transaction has. Its activities have no
 // body: the client's requests act for them.
@@ -184,7 +184,7 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 			&callerContext{err: err})
 		return c.awaitResult(func() {
 			if err := cmp.Or(a.checkFence(), c.err); err != nil {
-				respond(protocol.Response{Err: err})
+				respond(protocol.Response{Err: err, Result: c.describeAbandoned()})
 				return
 			}
 			// The client may decode the output before it accepts or cancels the call.
@@ -194,6 +194,9 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	case protocol.RequestEmit:
 		respond(protocol.Response{Err: a.addEvent(request.Arguments)})
 	case protocol.RequestCancelChild:
+		if string(request.Arguments) == protocol.AfterTimeout {
+			a.recordRequiredFailure()
+		}
 		response := t.session.cancelable.cancelChild(a, request.ChildID, string(request.Arguments) == protocol.CancelUnread)
 		if response.Err != nil && a.isDiscardedByClient() {
 			response.Outcome = protocol.OutcomeChildAborted
@@ -248,7 +251,7 @@ type childTicket Child
 
 func (c *childTicket) Cancel() {
 	child := (*Child)(c)
-	child.recordAbandonedRequest()
+	child.abandonRequired()
 	child.interruptChild(appendWait(protocol.ErrRequestCanceled, child.describeWait()))
 }
 
@@ -272,6 +275,7 @@ type childTimeout Child
 
 func (c *childTimeout) HandleTimer() {
 	cause := txerror.NewTimeout(txerror.Expired, "subtransaction %s reached its timeout", c.local.getID())
+	(*Child)(c).recordTimeoutOrLoss()
 	c.local.fenceActivity(appendWait(cause, c.local.describeWait()))
 }
 

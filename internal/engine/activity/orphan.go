@@ -13,7 +13,7 @@ func (c *Child) isRevocable() bool { return c.isRunning() && c.getExtra().revoca
 // that the application asked for gets one. The timer lets a near callee acknowledge, and adjacent calls share one.
 func (c *Child) scheduleRevocation(cause *txerror.Error) {
 	t := c.parent.tree
-	isRequested := cause.Code == txerror.Canceled || cause == errClientAborted || c.parent.isHedged
+	isRequested := cause.Code == txerror.Canceled || cause == errClientAborted || cause == errClientTimeout || c.parent.isHedged
 	if !isRequested || t.top.err != nil || !c.isRunning() || c.isRevocable() {
 		return
 	}

@@ -79,9 +79,8 @@ func (c *Child) failChild(status nesting.Status, err *txerror.Error) {
 	c.settleChild(status)
 	if c.hasRequiredOperation {
 		c.parent.recordRequiredFailure()
-	} else if c.hasLostRequiredOperation(status, err) {
-		c.inheritRequiredFailure()
 	}
+	c.discardRequiredAfterFailure()
 }
 
 // acceptChild passes the writes and locks of a tentative child to its parent.
@@ -105,6 +104,7 @@ func (c *Child) acceptChild() {
 func (c *Child) undoChild(cause *txerror.Error, isViewShared bool) {
 	invariant.Check(c.outcome.IsTentative(), "only a tentative child is undone")
 	c.outcome.MarkFailed()
+	c.discardRequired()
 	c.dropOutput()
 	c.err = cause
 	if isViewShared {
@@ -148,7 +148,8 @@ func (c *Child) interruptChild(cause *txerror.Error) {
 func (c *Child) discardChild(cause *txerror.Error) {
 	if c.outcome.IsTentative() {
 		c.undoChild(cause, c.local != nil || c.isDecoding)
-	} else {
+	} else if !c.outcome.IsAccepted() {
+		c.discardRequired()
 		c.interruptChild(cause)
 	}
 }

@@ -60,6 +60,9 @@ func (c *Child) sendQuiesce() {
 
 // abandonCall fails a call whose subtree is known to be fenced or is revoked, and has passed no data to its parent.
 func (c *Child) abandonCall(cause *txerror.Error) {
+	if isTimeoutOrLoss(cause) {
+		c.recordTimeoutOrLoss()
+	}
 	if !c.isSent {
 		c.failChild(nesting.Settled, cause)
 		return

@@ -25,10 +25,11 @@ func (a *Activity) FailRequirement() {
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	a.recordRequiredFailure()
+	a.recordLateRequiredOperation()
 	a.parkForFailureAck()
 }
 
-// recordRequiredFailure ignores an operation that the end of a has interrupted. After a timeout, the parent of a counts it.
+// recordRequiredFailure ignores an operation that the end of a has interrupted. recordTimeoutOrLoss has counted it after a timeout.
 func (a *Activity) recordRequiredFailure() {
 	if a.phase == phaseRunning && !a.IsSnapshot() {
 		a.markRequiredFailure()

@@ -83,6 +83,7 @@ func (r *Runtime) HandleRequiredFailure(from ident.NodeID, message *protocol.Req
 	if message.Status == protocol.RequiredFailed {
 		c.inheritRequiredFailure()
 	}
+	c.parent.tree.reportRequiredHeld()
 	if t := c.parent.tree; t.hasUnacknowledgedFailure() {
 		c.ensureExtra().needsFailureAck = true
 		t.reportRequiredFailure()

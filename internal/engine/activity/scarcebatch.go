@@ -156,7 +156,7 @@ func (b *scarceBatch) runClasses(last callClass) {
 // followProbes runs the calls without a required decrease. It fails the others, unless the counters have stock.
 func (b *scarceBatch) followProbes() {
 	a := b.activity
-	a.recordRequiredStart()
+	a.addRequiredCount(1)
 	f := a.joinProbes(b.decreases)
 	defer f.leaveProbes()
 	b.runClasses(classOther)

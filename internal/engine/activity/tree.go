@@ -87,8 +87,10 @@ type tree struct {
 	// reportedStatus is that of the last protocol.RequiredFailure, which is unacknowledged if isFailureReportPending.
 	reportedStatus         protocol.RequiredStatus
 	isFailureReportPending bool
-	// hasReportedRequiredStart reports that the tree has sent its protocol.RequiredStart.
-	hasReportedRequiredStart bool
+	// hasReportedRequiredHeld is IsHeld of the last protocol.RequiredHeld.
+	hasReportedRequiredHeld bool
+	// requiredCount is Child.requiredCount for the top activity of a call.
+	requiredCount int32
 	// undecidedFailureCount counts the children with hasUndecidedFailure.
 	undecidedFailureCount int32
 	// reporter is nil until a protocol.CallStatus is scheduled.

@@ -144,7 +144,7 @@ func (a *Activity) parkForChildren(caller *callerContext, children childRange) {
 	if awaited := children; caller.ctx != nil {
 		onCancel = func(cause *txerror.Error) {
 			for _, child := range a.getChildren(awaited) {
-				child.interruptChild(appendWait(cause, child.describeWait()))
+				child.interruptByContext(appendWait(cause, child.describeWait()))
 			}
 		}
 	}

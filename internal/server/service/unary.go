@@ -11,6 +11,7 @@ import (
 	"github.com/galloway-freight/fencetx/connecterror"
 	"github.com/galloway-freight/fencetx/directgrpc"
 	"github.com/galloway-freight/fencetx/internal/builtin/idempotency"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/rpc"
@@ -38,7 +39,16 @@ func (s *Service) dispatchRequest(ctx context.Context, request protocol.Request)
 		return protocol.Response{Err: txerror.Convert(err)}
 	}
 	request.TraceParent = protocol.GetTraceParent(ctx)
-	return localDispatcher{s}.Dispatch(ctx, request)
+	response := localDispatcher{s}.Dispatch(ctx, request)
+	if response.Err != nil && string(response.Result) == protocol.AbandonedRequired && nodeapi.HasTimedOut(ctx) {
+		// The timeout header of the request has ended a call that holds a required operation.
+		notice := protocol.Request{Kind: protocol.RequestCancelChild, Handle: request.Handle, Principal: request.Principal, Arguments: []byte(protocol.AfterTimeout)}
+		if answer := (localDispatcher{s}).Dispatch(context.WithoutCancel(ctx), notice); answer.Err != nil {
+			return protocol.Response{Err: txerror.NewTimeout(txerror.OutcomeUnknown,
+				"a call with a required operation timed out, and its coordinator did not record that; abort its handle with after_timeout: %v", answer.Err)}
+		}
+	}
+	return response
 }
 
 // executeRequest runs request, and converts a successful response with convert.
@@ -169,7 +179,9 @@ func (s *Service) Commit(ctx context.Context, call *connect.Request[rpc.CommitRe
 // Abort implements rpc.TransactionServiceHandler.
 func (s *Service) Abort(ctx context.Context, call *connect.Request[rpc.AbortRequest]) (*connect.Response[rpc.AbortResponse], error) {
 	request := protocol.Request{Kind: protocol.RequestAbort}
-	if call.Msg.KeepParent {
+	if call.Msg.AfterTimeout {
+		request.Arguments = []byte(protocol.AfterTimeout)
+	} else if call.Msg.KeepParent {
 		request.Arguments = protocol.EncodeKeepParent(call.Msg.KeepParentKey)
 	}
 	return executeOnHandle(ctx, s, call.Msg.Handle, request, func(response protocol.Response) *rpc.AbortResponse {

@@ -142,16 +142,25 @@ func TestOwnAbortHidesRequiredFailure(t *testing.T) {
 // testOwnAbortHidesRequiredFailure loses the request of a service, which therefore aborts its own handle first.
 func testOwnAbortHidesRequiredFailure(t *testing.T) {
 	ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
-	key, _, _ := fixture.NewKeys(t)
-	owner := beginWithWrite(ctx, t, cluster.Dial(0), key)
-	child := beginChildSession(ctx, t, owner)
-	p := startProxy(t, cluster.GetURL(0))
-	config := fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, DisableDiscovery: true, FailureTimeout: failureTimeout}
-	service := resumeSession(t, dialCluster(ctx, t, config), child.GetHandle())
-	p.isMuted.Store(true)
-	fixture.CheckError(t, service.Add(ctx, key, 1, 0, 9, fencetx.Required()), fencetx.ErrUnavailable)
-	_, err := owner.Commit(ctx)
-	fixture.CheckError(t, err, fencetx.ErrAborted)
+	for name, expected := range map[string]error{"lost": fencetx.ErrUnavailable, "canceled and lost": fencetx.ErrCanceled} {
+		virtualtest.RunStep(t, name, func(t *testing.T) {
+			key, _, _ := fixture.NewKeys(t)
+			owner := beginWithWrite(ctx, t, cluster.Dial(0), key)
+			child := beginChildSession(ctx, t, owner)
+			p := startProxy(t, cluster.GetURL(0))
+			config := fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, DisableDiscovery: true, FailureTimeout: failureTimeout}
+			service := resumeSession(t, dialCluster(ctx, t, config), child.GetHandle())
+			p.isMuted.Store(true)
+			addContext, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if name == "canceled and lost" {
+				time.AfterFunc(failureTimeout/2, cancel)
+			}
+			fixture.CheckError(t, service.Add(addContext, key, 1, 0, 9, fencetx.Required()), expected)
+			_, err := owner.Commit(ctx)
+			fixture.CheckError(t, err, fencetx.ErrAborted)
+		})
+	}
 }
 
 func TestChildTimeoutHidesRequiredFailure(t *testing.T) {

@@ -1,0 +1,45 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Channel } from "../src/channel.js";
+import { Outcome } from "../src/gen/fencetx/v1/transaction_pb.js";
+import { Client, defineProcedure, FencetxError, type Transaction } from "../src/index.js";
+
+const reserveStock = defineProcedure<string, void>("example.reserve");
+const timeoutError = Object.assign(new Error("the operation timed out"), { name: "TimeoutError" });
+
+/** Each case loses the result of a call in tryChild, after it has aborted the call's signal with reason, if that is defined. */
+const cases = [
+  { name: "a timeout", reason: timeoutError, isNested: false, expected: true },
+  { name: "a timeout in a nested runChild", reason: timeoutError, isNested: true, expected: true },
+  { name: "a lost connection", reason: undefined, isNested: false, expected: true },
+  { name: "a cancellation", reason: new Error("the user has left"), isNested: false, expected: false },
+];
+
+for (const { name, reason, isNested, expected } of cases) {
+  test(`the abort of a child after ${name} has afterTimeout ${expected}`, async (t) => {
+    const controller = new AbortController();
+    const aborts: [string, boolean][] = [];
+    let childCount = 0;
+    t.mock.method(Channel.prototype, "sendRequest", async (method: { localName: string }, request: { handle: string; afterTimeout: boolean }) => {
+      switch (method.localName) {
+        case "beginChild":
+          return { message: { handle: `child-${++childCount}` } };
+        case "abort":
+          aborts.push([request.handle, request.afterTimeout]);
+          return { message: { outcome: Outcome.ABORTED } };
+        default:
+          if (reason !== undefined) {
+            controller.abort(reason);
+          }
+          throw new FencetxError("outcome_unknown", "the response was lost");
+      }
+    });
+    const client = new Client({ urls: ["http://127.0.0.1:7400"] });
+    t.after(() => client.close());
+    const callProcedure = (child: Transaction) => child.callProcedure(reserveStock, "stock", { signal: controller.signal });
+    const result = await client.resumeTransaction("parent").tryChild((child) => (isNested ? child.runChild(callProcedure) : callProcedure(child)));
+    assert.equal(result.ok, false);
+    assert.deepEqual(aborts, [["child-1", expected]]);
+  });
+}
