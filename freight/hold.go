@@ -22,11 +22,12 @@ func (c *Client) Hold(ctx context.Context, booking Booking) (Result, error) {
 }
 
 // HoldInOrder is Hold for a service whose own client may repeat the request. Once it has returned a Result, no copy with
-// the same order.RunID and a lower order.UnknownCount can hold or reject the booking.
+// the same order.RunID and a lower order.UnknownCount can hold or reject the booking. With a RunID and UnknownCount 0 it
+// does not retry ErrUnavailable or ErrExpired, so that the caller can choose a new RunID.
 func (c *Client) HoldInOrder(ctx context.Context, booking Booking, order HoldAttempt) (Result, error) {
 	booking, err := c.prepareBooking(ctx, booking)
 	if err == nil {
-		err = c.startHoldAttempt(ctx, order)
+		err = c.startHoldAttempt(ctx, &booking, order)
 	}
 	if err != nil {
 		return Result{}, err
@@ -41,7 +42,7 @@ func (c *Client) HoldInOrder(ctx context.Context, booking Booking, order HoldAtt
 			}
 			isConflictFinal := errors.Is(err, fencetx.ErrOversubscribed) || errors.Is(err, fencetx.ErrConflict) && time.Since(start) >= ConflictTimeout
 			if fencetx.GetRetryClass(err) == fencetx.RetryNever || errors.Is(err, fencetx.ErrOutcomeUnknown) || isConflictFinal ||
-				!waitForRetryAfter(ctx, txerror.Convert(err).RetryAfter) {
+				order.needsNewRunID(err) || !waitForRetryAfter(ctx, txerror.Convert(err).RetryAfter) {
 				return state, err
 			}
 		}

@@ -49,13 +49,22 @@ func (a HoldAttempt) getKey() fencetx.Key {
 	return fencetx.Key{Name: holdAttemptPrefix + hex.EncodeToString([]byte(a.RunID))}
 }
 
+// needsNewRunID reports whether err may come from an unavailable shard of the counter, which a new RunID would avoid.
+func (a HoldAttempt) needsNewRunID(err error) bool {
+	return a.RunID != "" && a.UnknownCount == 0 && (errors.Is(err, fencetx.ErrUnavailable) || errors.Is(err, fencetx.ErrExpired))
+}
+
 // startHoldAttempt returns nil once no copy of the hold before attempt can take effect.
-func (c *Client) startHoldAttempt(ctx context.Context, attempt HoldAttempt) error {
+func (c *Client) startHoldAttempt(ctx context.Context, booking *Booking, attempt HoldAttempt) error {
 	switch {
 	case attempt != HoldAttempt{} && len(attempt.RunID) != runIDBytes:
 		return newInvalidError("attempt.runId has %d bytes, expected %d", len(attempt.RunID), runIDBytes)
 	case attempt.UnknownCount == 0:
 		return nil
+	}
+	// A request that the booking's root would refuse must not store a counter.
+	if err := checkPayer(ctx, booking); err != nil {
+		return err
 	}
 	return repeatWhileUnknown(ctx, func() error {
 		_, err := runProcedure(ctx, c, recordHoldAttemptProcedure, holdAttemptRequest(attempt), &Result{})

@@ -1,9 +1,12 @@
 package freight_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
+	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
@@ -56,4 +59,33 @@ func testOrderedHoldIsFinal(t *testing.T) {
 			t.Errorf("the attempt %+v has error %v, expected an invalid field", invalid, err)
 		}
 	}
+}
+
+func TestRefusedRepeatOfHoldStoresNoCounter(t *testing.T) {
+	runWithPartners(t, func(f *partnerFixture) {
+		booking := f.newBooking("second", withSlots(f.voyage, 1), withPayment(f.ownerAccount, 1))
+		attempt := freight.HoldAttempt{RunID: "0123456789abcdef", UnknownCount: 1}
+		f.expectError(freight.ErrNotPermitted)(f.client.HoldInOrder(f.other, booking, attempt))
+		attempt.UnknownCount = 0
+		f.expectStatus(freight.StatusHeld)(f.client.HoldInOrder(f.owner, booking, attempt))
+	})
+}
+
+// TestFirstCopyOfHoldReturnsUnavailable lets the hook return the error of an unavailable shard, once for each hold.
+func TestFirstCopyOfHoldReturnsUnavailable(t *testing.T) {
+	runWithHook(t, func(f *hookFixture) {
+		var hasFailed atomic.Bool
+		f.setHook(func(context.Context, *fencetx.Tx, freight.ChangeNotice) error {
+			if hasFailed.Swap(true) {
+				return nil
+			}
+			return fencetx.ErrUnavailable
+		})
+		const runID = "0123456789abcdef"
+		f.expectError(fencetx.ErrUnavailable)(f.client.HoldInOrder(f.ctx, f.newBooking("first", withSlots(f.voyage, 1)), freight.HoldAttempt{RunID: runID}))
+		for name, attempt := range map[string]freight.HoldAttempt{"unordered": {}, "repeat": {RunID: runID, UnknownCount: 1}} {
+			hasFailed.Store(false)
+			f.expectStatus(freight.StatusHeld)(f.client.HoldInOrder(f.ctx, f.newBooking(name, withSlots(f.voyage, 1)), attempt))
+		}
+	})
 }

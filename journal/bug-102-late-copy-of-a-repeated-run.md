@@ -49,6 +49,8 @@ A model-labelled tester reproduced that rejection in 3 of 3 runs with a delay of
 | **`Hold` carries the attempt of rule N17** | Chosen. A repeat commits the counter before it holds. A hold with an attempt reads it in parallel, at one more shard, and a rejection reads it first, in one more round trip. |
 
 A booking, and a hold without an attempt, pay one comparison. The Go client needs no attempt, because a late copy of its `Begin` opens only an empty transaction.
+Reading found two more faults. The node retried a first copy with the same run ID, so an unavailable shard of its counter would stall it; it now returns that error, and the client chooses a new ID. A repeat also stored its counter before the partner's account was checked.
+The counters are never freed, because their random names have no time that would bound a late copy. Only an unknown outcome leaves one.
 A late `Cancel` or `Confirm` was checked by reading: a repeat that finds no booking leaves the outcome unknown in both clients, so the call has not returned an answer.
 
 **Tests.** `TestLateHoldRejectsBooking`, with two mutants, and `latehold.test.ts` for holds. `TestLateCopyOfRun`, with the mutant `late-copy-ignores-repeat`, and `TestLateCopyOfRepeat` in `test/library/session`; `TestRepeatOfTransactionWaitsForDecision`;
