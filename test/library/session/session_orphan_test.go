@@ -150,12 +150,14 @@ func testOwnAbortHidesRequiredFailure(t *testing.T) {
 			p := startProxy(t, cluster.GetURL(0))
 			config := fencetx.ClientConfig{URLs: []string{p.url, cluster.GetURL(1)}, DisableDiscovery: true, FailureTimeout: failureTimeout}
 			service := resumeSession(t, dialCluster(ctx, t, config), child.GetHandle())
-			p.isMuted.Store(true)
 			addContext, cancel := context.WithCancel(ctx)
 			defer cancel()
 			if name == "canceled and lost" {
+				// The first operation of a holder opens a subtransaction, whose request no context cancels.
+				fixture.RequireNoError(t, service.PutCounter(ctx, key, 1))
 				time.AfterFunc(failureTimeout/2, cancel)
 			}
+			p.isMuted.Store(true)
 			fixture.CheckError(t, service.Add(addContext, key, 1, 0, 9, fencetx.Required()), expected)
 			_, err := owner.Commit(ctx)
 			fixture.CheckError(t, err, fencetx.ErrAborted)
