@@ -20,7 +20,7 @@ Later plans inherit it. The feed also refuses a start more than 1 s above every 
 already logs its closed timestamp at the start of a generation, and a clock that is a year above that shows the step. So no entry changed. A generation that has really run for a year is mistaken for a step
 during one day and one retention period, which only delays deletions.
 
-**What remains.** `eager` takes no step, because its clock must follow the wall clock. Two sides that recover without knowing of each other take equal steps. Timestamps start again after a restore,
+**What remains.** `eager` takes no step, because its clock must follow the wall clock. Two sides that recover without knowing of each other take equal steps, and so do two recoveries from the same copies, which a model-labelled tester showed on processes (`TestSecondRecoveryRepeatsTimestamps`). A step that also grows with the wall time would order those, but the coordinators could then no longer infer it. Timestamps start again after a restore,
 so a consumer that starts late with one of the replaced cluster is not refused.
 
 **Tests.** `TestSavedTimestampSkipsNewCommits`, `TestRecoveryStepExpiresChanges`, `TestRecoveryStepForgetsOutcome` and `TestFutureTimestampSkipsNewCommits`, each with a mutant.

@@ -2,12 +2,14 @@ package hazards
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -371,6 +373,30 @@ func TestSavedTimestampSkipsNewCommits(t *testing.T) {
 	s.commitEvent(nodeB, "new", 0)
 	s.runFor(lag)
 	c.requireKeys("new")
+}
+
+// The two scenarios have one seed, so they recover from equal copies of the disks.
+func TestSecondRecoveryRepeatsTimestamps(t *testing.T) {
+	const lag = 3 * progressTimeout
+	second := newScenario(t, withFixedPlacement)
+	c := &consumer{s: second}
+	// The outer subtest waits for the inner one, which newScenario makes parallel.
+	t.Run("first", func(t *testing.T) {
+		t.Run("recovery", func(t *testing.T) {
+			first := newScenario(t, withFixedPlacement)
+			first.recoverFromOldDisks(stepTimeout)
+			first.runFor(lag)
+			c.query.After = first.getNow(nodeB)
+		})
+	})
+	second.recoverFromOldDisks(stepTimeout)
+	second.commitEvent(nodeB, "new", 0)
+	second.runFor(2 * lag)
+	var violation error
+	if err := c.readToEnd(); err == nil && len(c.keys) == 0 {
+		violation = errors.New("the consumer has neither the event of the second recovery's generation nor an error")
+	}
+	knownbug.ExpectFailure(t, "second-recovery-repeats-timestamps", violation)
 }
 
 // Node A is replaced, and so lacks the plan.
