@@ -9,6 +9,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/fencetxtest"
 	"github.com/galloway-freight/fencetx/freight"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 )
 
@@ -39,6 +40,23 @@ func testLateHoldRejectsBooking(t *testing.T) {
 	sendLateCopies()
 	f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, other.ID))
 	f.commitBooking(booking)
+}
+
+// The second Hold stands for a late first copy of a gRPC or JSON request without an attempt.
+func TestLateHoldWithoutAttemptRejectsBooking(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
+		voyage := f.createVoyage(siteB, "V", 1)
+		booking, other := f.newBooking("1", withSlots(voyage, 1)), f.newBooking("other", withSlots(voyage, 1))
+		hold := f.expectStatus(freight.StatusHeld)(f.clients[1].Hold(f.ctx, booking))
+		f.expectStatus(freight.StatusAborted)(f.client.AbortHold(f.ctx, hold.HoldID))
+		f.commitBooking(other)
+		var violation error
+		if result, err := f.client.Hold(f.ctx, booking); err == nil && result.Status == freight.StatusRejected {
+			violation = errors.New("the late copy has rejected the booking's ID")
+		}
+		knownbug.ExpectFailure(t, "late-hold-without-attempt", violation)
+	})
 }
 
 func TestOrderedHoldIsFinal(t *testing.T) { virtualtest.Run(t, testOrderedHoldIsFinal) }
