@@ -8,4 +8,4 @@ It then saw no step, and deleted all retained changes and outcomes as a year old
 
 **Fix.** The difference may fall short by a day. Rounding to the nearest year would suspend the deletions by age for half of each year. Logging the step itself would be exact, but changes the entry.
 
-**Test.** `TestStepFromBelowTheGenerationStartExpiresChanges`.
+**Test.** `TestRecoveryStepCountsAsAge`. The inference has since been [replaced by a logged reading](bug-second-recovery-repeats-timestamps.md).

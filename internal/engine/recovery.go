@@ -103,7 +103,8 @@ func (e *Engine) buildReport(state generation.State) (recovery.Report, error) {
 	if e.IsStandby() || e.generation != state.Generation {
 		return recovery.Report{}, ErrRestartRequired
 	}
-	report := recovery.Report{Node: e.self, State: state, TopologyVersion: e.topology.GetVersion(), Timestamp: e.clock.GetFloor()}
+	report := recovery.Report{Node: e.self, State: state, TopologyVersion: e.topology.GetVersion(),
+		Timestamp: e.clock.GetFloor(), WallTime: e.clock.GetWall()}
 	evidence := e.progress.ListAllEvidence()
 	for _, group := range e.topology.Groups {
 		report.Groups = append(report.Groups,

@@ -9,7 +9,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
-	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -49,23 +48,6 @@ func ComputePlan(layout *topology.Topology, reports []Report, request Request) (
 	digest := sha256.Sum256(plan.encodeJSON())
 	plan.Generation.Nonce = binary.BigEndian.Uint64(digest[:]) | 1
 	return plan, nil
-}
-
-// setMinTimestamp keeps the new generation from repeating a timestamp that a program may have saved. Each generation
-// since own may have taken a step of its own.
-func (p *Plan) setMinTimestamp(previous *Plan, reports []Report, own generation.ID) {
-	// The limit leaves half of the range, or 146 years, for running time.
-	const limit = clock.Never / 2
-	p.MinTimestamp = previous.MinTimestamp
-	if !p.MayLoseCommits() && len(p.ListAssumedNodes()) == 0 {
-		return
-	}
-	for _, report := range reports {
-		p.MinTimestamp = max(p.MinTimestamp, report.Timestamp)
-	}
-	for counter := own.Counter; counter < p.Generation.Counter && p.MinTimestamp < limit; counter++ {
-		p.MinTimestamp = p.MinTimestamp.Add(clock.RecoveryStep)
-	}
 }
 
 // checkReports returns the report of a node that is not empty, unless the nodes cannot continue together.

@@ -10,6 +10,7 @@ package recovery
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
@@ -26,6 +27,8 @@ type Report struct {
 	TopologyVersion int
 	// Timestamp is the highest clock reading in the node's applied entries and checkpoints.
 	Timestamp clock.Timestamp `json:",omitzero"`
+	// WallTime is the node's wall clock reading since the Unix epoch. A ReportCache keeps it, so overlapping commands get one plan.
+	WallTime time.Duration `json:",omitzero"`
 	// AwaitedNodes has the nodes whose evidence a leader on this node waits for.
 	AwaitedNodes []ident.NodeID `json:",omitempty"`
 	// Groups has each group that the node knows, in the order of their IDs. MergeReports omits some.

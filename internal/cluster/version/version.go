@@ -8,4 +8,4 @@ package version
 type Number uint16
 
 // Current is the cluster version of this binary. docs/reference/formats.md lists what each version has changed.
-const Current Number = 10
+const Current Number = 11

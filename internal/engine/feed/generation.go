@@ -1,8 +1,8 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/changefeed"
@@ -18,6 +18,9 @@ import (
 type generationStart struct {
 	nonce     uint64
 	timestamp clock.Timestamp
+	// firstReading is the clock of the generation's first leader, which a recovery may have raised by years. Before cluster
+	// version 11 it was not logged, and is 0 until the next leader logs its own reading.
+	firstReading clock.Timestamp
 }
 
 func putGenerationStart(w *wire.Writer, start generationStart) {
@@ -33,6 +36,16 @@ func (l *Log) findGeneration(nonce uint64) int {
 func (s *Server) LogGeneration(closed clock.Timestamp) {
 	if !s.isGenerationLogged() {
 		putGenerationStart(s.batcher.BeginRecord(recordGeneration), generationStart{nonce: s.env.Generation, timestamp: closed})
+	} else if !slices.ContainsFunc(s.log.generations, func(start generationStart) bool { return start.firstReading == 0 }) {
+		return
+	}
+	protocol.PutTimestamp(s.batcher.BeginRecord(recordFirstReading), s.env.Clock.GetNow())
+}
+
+func (l *Log) applyFirstReading(reading clock.Timestamp) {
+	for index := range l.generations {
+		start := &l.generations[index]
+		start.firstReading = cmp.Or(start.firstReading, reading)
 	}
 }
 
@@ -40,17 +53,15 @@ func (s *Server) isGenerationLogged() bool {
 	return s.env.Generation == s.env.Instance || s.log.findGeneration(s.env.Generation) >= 0
 }
 
-// OmitRecoverySteps lowers cutoff, which is a running time before the reading now, by each clock.RecoveryStep in between.
-// A generation that has run for about that long is mistaken for one that began with a step, which only delays a deletion.
+// OmitRecoverySteps lowers cutoff, which is a running time before the reading now, by the steps of the clock in between.
 func (l *Log) OmitRecoverySteps(cutoff, now clock.Timestamp) clock.Timestamp {
-	// A step begins at the highest applied reading. The start of a generation follows the log's uncommitted end, so it can be higher.
-	const maxStartLag = 24 * time.Hour
+	end := now
 	for _, start := range slices.Backward(l.generations) {
-		steps := max(now.Sub(start.timestamp)+maxStartLag, 0).Truncate(clock.RecoveryStep)
-		if cutoff >= start.timestamp.Add(steps) {
+		end = min(end, cmp.Or(start.firstReading, end))
+		if cutoff >= end {
 			break
 		}
-		cutoff, now = cutoff.Add(-steps), now.Add(-steps)
+		cutoff, end = cutoff.Add(-max(end.Sub(start.timestamp), 0)), start.timestamp
 	}
 	return cutoff
 }

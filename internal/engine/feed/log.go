@@ -36,6 +36,8 @@ const (
 	recordSegments
 	// recordGeneration is a generationStart.
 	recordGeneration
+	// recordFirstReading is the generationStart.firstReading of each generation that lacks one.
+	recordFirstReading
 )
 
 const (
@@ -125,6 +127,8 @@ func (l *Log) ApplyRecord(kind byte, r *wire.Reader) {
 		}
 	case recordGeneration:
 		l.generations = append(l.generations, generationStart{nonce: r.GetFixed(), timestamp: protocol.GetTimestamp(r)})
+	case recordFirstReading:
+		l.applyFirstReading(protocol.GetTimestamp(r))
 	case recordSegments:
 		l.restoreSegments(r)
 	default:
@@ -163,6 +167,8 @@ func (l *Log) BeginCheckpoint(w *wire.Writer) iter.Seq[storage.Write] {
 	for _, start := range l.generations {
 		w.PutByte(recordGeneration)
 		putGenerationStart(w, start)
+		w.PutByte(recordFirstReading)
+		protocol.PutTimestamp(w, start.firstReading)
 	}
 	if l.lastChange == 0 {
 		return nil

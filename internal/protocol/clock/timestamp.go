@@ -11,10 +11,6 @@ type Timestamp int64
 // Never is later than every reading.
 const Never Timestamp = math.MaxInt64
 
-// RecoveryStep is the amount by which a forced recovery that may lose commits raises the clock. The lost nodes' readings
-// are unknown, and exceed those on the remaining disks by the running time that these disks have missed.
-const RecoveryStep = 365 * 24 * time.Hour
-
 // Add returns t plus duration.
 func (t Timestamp) Add(duration time.Duration) Timestamp { return t + Timestamp(duration) }
 
