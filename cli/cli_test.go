@@ -42,6 +42,14 @@ func TestFlagOverridesEnvironment(t *testing.T) {
 	}
 }
 
+func TestAdviceNamesOwnExecutable(t *testing.T) {
+	for _, arguments := range [][]string{{"echo"}, {"echo", "--json"}} {
+		if _, _, stderr := executeArguments(errors.New("repeat `fencetx recover`"), arguments...); !strings.Contains(stderr, "repeat `app recover`") {
+			t.Errorf("%q: stderr is %q, expected the advice to run `app recover`", arguments, stderr)
+		}
+	}
+}
+
 func TestErrorsSelectTheExitCode(t *testing.T) {
 	for err, expected := range map[error]int{
 		errors.New("plain"):                                               ExitFailure,

@@ -99,7 +99,7 @@ func (d *devCommand) announceCluster(command *cobra.Command, cluster *devcluster
 		return err
 	}
 	for _, problem := range status.DataProblems {
-		command.PrintErrln("Data problem:", problem)
+		command.PrintErrln("Data problem:", renameExecutable(command, problem))
 	}
 	if d.options.Seed != nil && !d.isEmpty && len(status.DataProblems) == 0 {
 		if err := runHook(command, cluster, d.options.Seed); err != nil {

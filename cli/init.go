@@ -55,20 +55,43 @@ func formatDeployment(deployment *provision.Deployment, executable string) strin
 	for _, node := range deployment.Nodes[:min(len(deployment.Nodes), maxListedNodes)] {
 		rows = append(rows, []any{node.Name, node.URL, node.Directory, strings.Join(slices.Compact(slices.Sorted(slices.Values(followers[node.Name]))), ", ")})
 	}
-	text := fmt.Sprintf("Updated cluster %s; its keys and tokens are unchanged.\n", deployment.ClusterID)
-	if deployment.IsNew {
-		text = fmt.Sprintf("Created cluster %s.\n", deployment.ClusterID)
-	} else if len(deployment.TokenFiles) > 0 {
-		text = fmt.Sprintf("Updated cluster %s; its keys are unchanged. It had no tokens, so new ones were issued.\n", deployment.ClusterID)
-	}
-	text += "\n" + formatTable(rows)
+	text := describeChanges(deployment) + "\n\n" + formatTable(rows)
 	if omittedCount := len(deployment.Nodes) - maxListedNodes; omittedCount > 0 {
 		text += fmt.Sprintf("... and %d more nodes, which --json lists.\n", omittedCount)
 	}
 	text += fmt.Sprintf("\nCopy each directory to its host, and run there: %s node --config DIRECTORY/node.toml\n", executable)
-	text += fmt.Sprintf("Then create the cluster, once: %s bootstrap --url URL\n", executable)
+	if deployment.IsNew {
+		text += fmt.Sprintf("Then create the cluster, once: %s bootstrap --url URL\n", executable)
+	}
 	if len(deployment.TokenFiles) > 0 {
 		text += fmt.Sprintf("Clients need --ca-file %s and --token-file %s\n", deployment.CAFile, strings.Join(deployment.TokenFiles, " or "))
 	}
 	return text
+}
+
+func describeChanges(deployment *provision.Deployment) string {
+	if deployment.IsNew {
+		return fmt.Sprintf("Created cluster %s.", deployment.ClusterID)
+	}
+	var changes, rekeyedNodes []string
+	for _, node := range deployment.Nodes {
+		if node.HasNewKey {
+			rekeyedNodes = append(rekeyedNodes, node.Name)
+		}
+	}
+	if deployment.HasNewCA {
+		changes = append(changes, "a new CA")
+	}
+	if count := len(rekeyedNodes); count == len(deployment.Nodes) {
+		changes = append(changes, "new keys for every node")
+	} else if count > 0 {
+		changes = append(changes, "new keys for "+strings.Join(rekeyedNodes, ", "))
+	}
+	if len(deployment.TokenFiles) > 0 {
+		changes = append(changes, "new tokens")
+	}
+	if len(changes) == 0 {
+		return fmt.Sprintf("Updated cluster %s; its keys and tokens are unchanged.", deployment.ClusterID)
+	}
+	return fmt.Sprintf("Updated cluster %s, and issued %s.", deployment.ClusterID, strings.Join(changes, " and "))
 }

@@ -98,12 +98,18 @@ func writeJSON(writer io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+// renameExecutable puts the name of command's binary in each command that advice quotes. A node does not know that name.
+func renameExecutable(command *cobra.Command, advice string) string {
+	return strings.ReplaceAll(advice, "`fencetx ", "`"+command.Root().Name()+" ")
+}
+
 func printError(command *cobra.Command, err error) {
+	message := renameExecutable(command, err.Error())
 	if !IsJSON(command) {
-		command.PrintErrf("%s: %v\n", command.Root().Name(), err)
+		command.PrintErrf("%s: %s\n", command.Root().Name(), message)
 		return
 	}
-	details := map[string]any{"message": err.Error(), "exitCode": GetExitCode(err)}
+	details := map[string]any{"message": message, "exitCode": GetExitCode(err)}
 	if typed, ok := errors.AsType[*txerror.Error](err); ok {
 		details["code"], details["retryClass"] = typed.Code.String(), typed.GetRetryClass().String()
 		if typed.Reason != "" {

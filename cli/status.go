@@ -35,8 +35,8 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status.RecoveryAdvice = fetchRecoveryAdvice(ctx, remote.newAdminClient(), status)
-		if err := PrintResult(command, status, formatClusterStatus(status)); err != nil || status.IsHealthy || !*isCheck {
+		status.RecoveryAdvice = renameExecutable(command, fetchRecoveryAdvice(ctx, remote.newAdminClient(), status))
+		if err := PrintResult(command, status, renameExecutable(command, formatClusterStatus(status))); err != nil || status.IsHealthy || !*isCheck {
 			return err
 		}
 		return errors.New("the cluster is degraded")

@@ -252,6 +252,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)
 - [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
 - [A benchmark met its cleanup target without any orphan](bug-160-cleanup-without-orphans.md)
+- [The manual and two commands contradicted the product](bug-161-manual-contradicts-product.md)
 - [`identity.json.tmp` alone makes a node delete its log and store](bug-17-pending-identity-deletes-data.md)
 - [A stale mirror replaces the intact manifest](bug-18-stale-mirror-replaces-manifest.md)
 - [A late first attempt of a retried `Put` overwrote later writes](bug-19-late-attempt-of-a-retried-write.md)
@@ -482,6 +483,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A recovery from a damaged log deleted the intact entries after the damage](bug-salvage-drops-later-entries.md)
 - [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)
 - [A saved timestamp skipped the commits after a forced recovery](bug-saved-timestamp-skips-new-commits.md)
+- [A second recovery from the same disk copies repeated timestamps](bug-second-recovery-repeats-timestamps.md)
 - [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A repeated restore omitted the records of a shard that had split](bug-split-of-a-reopened-shard.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/durablefile"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
@@ -32,6 +33,8 @@ const (
 	clientsFileName     = "clients.toml"
 	caFileName          = "ca.pem"
 	caKeyFileName       = "ca-key.pem"
+	keyFileName         = "key.pem"
+	serverKeyFileName   = "server-key.pem"
 	nodesDirectoryName  = "nodes"
 	tokensDirectoryName = "tokens"
 
@@ -54,6 +57,8 @@ type Deployment struct {
 	// IsNew is false if the directory already held the cluster.
 	IsNew  bool   `json:"is_new"`
 	CAFile string `json:"ca_file"`
+	// HasNewCA reports that this call created the CA.
+	HasNewCA bool `json:"has_new_ca"`
 	// TokenFiles has the tokens that this call issued.
 	TokenFiles []string `json:"token_files"`
 	Nodes      []Node   `json:"nodes"`
@@ -66,6 +71,15 @@ type Node struct {
 	Site      string `json:"site"`
 	URL       string `json:"url"`
 	Directory string `json:"directory"`
+	// HasNewKey reports that this call wrote a private key, with its certificate, to Directory.
+	HasNewKey bool `json:"has_new_key"`
+}
+
+// readKeys returns the node's private keys. An unreadable file counts as empty, and writeNodeFiles reports it.
+func (n Node) readKeys() string {
+	nodeKey, _ := os.ReadFile(filepath.Join(n.Directory, keyFileName))
+	serverKey, _ := os.ReadFile(filepath.Join(n.Directory, serverKeyFileName))
+	return string(nodeKey) + string(serverKey)
 }
 
 // Group is the placement of one shard or coordinator. The first replica is its preferred leader.
@@ -103,13 +117,18 @@ func Initialize(ctx context.Context, directory string, topology *config.Topology
 	if err := config.WriteFile(filepath.Join(directory, clusterFileName), &topology.Cluster); err != nil {
 		return nil, err
 	}
+	deployment.HasNewCA = isAbsent(deployment.CAFile)
 	authority, err := openAuthority(directory, topology.ID)
 	if err != nil {
 		return nil, err
 	}
+	previousKeys := container.ConvertSlice(deployment.Nodes, Node.readKeys)
 	err = updateNodeDirectories(&topology.Cluster, func(id ident.NodeID) error { return writeNodeFiles(directory, topology, id, authority) })
 	if err != nil {
 		return nil, err
+	}
+	for index, node := range deployment.Nodes {
+		deployment.Nodes[index].HasNewKey = node.readKeys() != previousKeys[index]
 	}
 	if topology.AuthenticateClients {
 		deployment.TokenFiles, err = initializeClients(directory, &topology.Cluster)
@@ -297,14 +316,14 @@ func writeNodeFiles(deploymentDirectory string, topology *config.Topology, id id
 	member := topology.GetMember(id)
 	directory := getNodeDirectory(deploymentDirectory, member.Name)
 	node := topology.NewNode(member)
-	node.ClusterPath, node.CAPath, node.CertificatePath, node.KeyPath = clusterFileName, caFileName, "certificate.pem", "key.pem"
+	node.ClusterPath, node.CAPath, node.CertificatePath, node.KeyPath = clusterFileName, caFileName, "certificate.pem", keyFileName
 	err := ensureNodeCertificate(authority, id, certs.Files{
 		CAFile:          filepath.Join(directory, node.CAPath),
 		CertificateFile: filepath.Join(directory, node.CertificatePath),
 		KeyFile:         filepath.Join(directory, node.KeyPath),
 	})
 	if err == nil && topology.AuthenticateClients {
-		node.ServerCertificatePath, node.ServerKeyPath, node.ClientsPath = "server.pem", "server-key.pem", clientsFileName
+		node.ServerCertificatePath, node.ServerKeyPath, node.ClientsPath = "server.pem", serverKeyFileName, clientsFileName
 		err = ensureServerCertificate(authority, member, topology,
 			filepath.Join(directory, node.ServerCertificatePath), filepath.Join(directory, node.ServerKeyPath))
 	}

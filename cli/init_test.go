@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestInitReportsIssuedKeys(t *testing.T) {
+	directory := t.TempDir()
+	for index, step := range []struct {
+		removedPaths []string
+		expected     string
+	}{
+		{nil, "Created cluster"},
+		{nil, "its keys and tokens are unchanged."},
+		{[]string{"nodes/rotterdam-node-1/server.pem", "nodes/rotterdam-node-1/server-key.pem"}, "and issued new keys for rotterdam-node-1."},
+		{[]string{"nodes", "ca.pem", "ca-key.pem"}, "and issued a new CA and new keys for every node."},
+	} {
+		for _, path := range step.removedPaths {
+			if err := os.RemoveAll(filepath.Join(directory, path)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		exitCode, stdout, stderr := executeArguments(nil, "init", "../deploy/topology.toml", "--deployment-dir", directory)
+		if exitCode != 0 || !strings.Contains(stdout, step.expected) || strings.Contains(stdout, "bootstrap") != (index == 0) {
+			t.Fatalf("run %d: exit code %d, stdout %q, stderr %q; expected %q, and the advice to bootstrap only in run 0",
+				index, exitCode, stdout, stderr, step.expected)
+		}
+	}
+}
