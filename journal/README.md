@@ -247,6 +247,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An orphan's required operation aborted its owner, and an unsent `Commit` ended a renewal](bug-152-orphan-aborts-owner.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
+- [A small `skew-bound` let locks outlast the cleanup bound](bug-155-small-skew-bound.md)
 - [`status` was healthy while no disk wrote](bug-156-status-hides-stalled-disks.md)
 - [`remove-node` returned before the new machine had its replicas](bug-157-remove-node-returns-early.md)
 - [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -77,9 +76,7 @@ func TestAsymmetricRouteDelaysRelease(t *testing.T) {
 		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: shardX, Operation: x.newPut(2)})
 		s.runFor(renewedAt + deadline - deliveryDelay - s.cluster.GetTime())
 		s.partitionNode(nodeA, nodeX)
-		s.runUntil(progressTimeout, func() bool {
-			return !slices.ContainsFunc(s.getStatus(nodeX).Coordinators, func(usage protocol.Usage) bool { return usage.LockHolders > 0 })
-		})
+		s.waitUntilUnlocked(nodeX)
 		if delay := s.cluster.GetTime() - renewedAt; delay > bound {
 			t.Errorf("the lock was released %s after the last renewal, expected at most %s", delay, bound)
 		}
@@ -87,21 +84,53 @@ func TestAsymmetricRouteDelaysRelease(t *testing.T) {
 	}
 }
 
+func withSkewBound(skewBound time.Duration) func(*harness.Config) {
+	return func(config *harness.Config) { config.Settings.SkewBound = skewBound }
+}
+
 // The client vanishes, and its coordinator's leader is cut off just before the abort.
 func TestSmallSkewBoundLimitsCleanup(t *testing.T) {
-	const skewBound, cutDelay = 250 * time.Millisecond, 2800 * time.Millisecond
-	s := newScenario(t, withFixedPlacement, func(config *harness.Config) { config.Settings.SkewBound = skewBound })
-	s.executeRequest(nodeA, newRenewal(s.openRenewedHold()))
-	renewedAt := s.cluster.GetTime()
-	s.runFor(cutDelay)
-	s.partitionNode(nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP, nodeQ)
-	s.runFor(deadline + skewBound - cutDelay)
-	var violation error
-	if err := s.tryWriter(0, 1, x).Err; err != nil {
-		violation = fmt.Errorf("x is not writable %s after the last renewal: %w", deadline+skewBound, err)
+	const cutDelay = 2800 * time.Millisecond
+	for _, skewBound := range []time.Duration{time.Millisecond, 250 * time.Millisecond, time.Second} {
+		for phase := time.Duration(0); phase < cohortPeriod; phase += cohortPeriod / 4 {
+			t.Run(fmt.Sprintf("%s/%s", skewBound, phase), func(t *testing.T) {
+				s := newScenario(t, withFixedPlacement, withSkewBound(skewBound))
+				handle := s.openRenewedHold()
+				s.runFor(phase)
+				renewedAt := s.cluster.GetTime()
+				s.executeRequest(nodeA, newRenewal(handle))
+				s.runFor(renewedAt + cutDelay - s.cluster.GetTime())
+				s.partitionNode(nodeA, nodeX)
+				s.waitUntilUnlocked(nodeX)
+				if delay := s.cluster.GetTime() - renewedAt; delay > deadline+skewBound {
+					t.Errorf("the lock was released %s after the last renewal, expected at most %s", delay, deadline+skewBound)
+				}
+			})
+		}
 	}
-	s.requireReleasedWithin(renewedAt+cleanupBound-s.cluster.GetTime(), x)
-	knownbug.ExpectFailure(t, "small-skew-bound-delays-cleanup", violation)
+}
+
+func TestRenewedHoldSurvivesFailoverWithSmallSkewBound(t *testing.T) {
+	for _, interval := range []time.Duration{deadline / 6, deadline / 3} {
+		for phase := time.Duration(0); phase < interval; phase += interval / 4 {
+			t.Run(fmt.Sprintf("%s/%s", interval, phase), func(t *testing.T) {
+				s := newScenario(t, withFixedPlacement, withSkewBound(250*time.Millisecond))
+				handle := s.openRenewedHold()
+				s.cluster.Schedule(3*interval+phase, func() { s.crashNode(nodeX) })
+				for range 9 {
+					s.executeRequest(nodeA, newRenewal(handle))
+					s.runFor(interval)
+				}
+				s.requireHoldCommits(handle)
+			})
+		}
+	}
+}
+
+func (s *scenario) waitUntilUnlocked(node ident.NodeID) {
+	s.runUntil(progressTimeout, func() bool {
+		return !slices.ContainsFunc(s.getStatus(node).Coordinators, func(usage protocol.Usage) bool { return usage.LockHolders > 0 })
+	})
 }
 
 // The coordinator keeps its leader, so the holder's term stays current.

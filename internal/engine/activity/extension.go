@@ -53,7 +53,7 @@ func (t *root) extendDeadline() (isUrgent bool) {
 		t.expectSlowCalls()
 	}
 	// Rounding lets many members share one value in a round.
-	safeQuiesce := now.Add(env.Policy.Deadline)
+	safeQuiesce := t.getMaxRelease()
 	safeQuiesce = min(safeQuiesce-safeQuiesce%clock.Timestamp(env.Settings.CohortPeriod/urgentDivisor), t.timeoutAt)
 	safeQuiesce = min(safeQuiesce, t.inspectCalls())
 	for index := range t.participants {

@@ -43,7 +43,7 @@ func (t *root) updateEarlyMembership(p *participant) {
 		p.stopUnusedExtension()
 	}
 	if p.isExpected && p.membership == nil {
-		p.membership, p.memberUntil = t.leader.Enrol(&t.entry, p.Shard), now.Add(env.Policy.Deadline)
+		p.membership, p.memberUntil = t.leader.Enrol(&t.entry, p.Shard), now.Add(env.Policy.RoundDeadline)
 		p.membership.Expedite()
 	}
 }

@@ -4,26 +4,23 @@ import (
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
 
-// minExtendedPeriods keeps a client that renews on time in its cohorts, however small the skew bound is.
-const minExtendedPeriods = 3
-
-// getExtensionEnd returns the time from which an interactive transaction is not extended until its next
-// renewal (rule F8). Its locks therefore expire within the cleanup bound of its last renewal, also if its
-// coordinator is lost before the abort. A tenth of the skew bound is left for timers and the release, and a tenth for
-// a shard whose clock lags because its routes are asymmetric.
+// getExtensionEnd returns the time from which an interactive transaction is not extended until its next renewal (rule F8).
 func (t *root) getExtensionEnd() clock.Timestamp {
 	env := t.runtime.env
 	if t.session == nil || !env.Policy.ExpiresLocks {
 		return clock.Never
 	}
-	duration := max(env.Settings.SkewBound*4/5, minExtendedPeriods*env.Settings.CohortPeriod)
-	return t.renewedUntil.Add(duration - env.Settings.Deadline)
+	return t.renewedUntil.Add(env.Policy.ExtensionTime - env.Settings.Deadline)
 }
 
-// getMaxRelease returns the highest release time that the transaction may take now.
+// getMaxRelease returns the highest release time that the transaction may take now. No call gets a later one than the last round.
 func (t *root) getMaxRelease() clock.Timestamp {
 	env := t.runtime.env
-	return max(min(env.Clock.GetNow(), t.getExtensionEnd()).Add(env.Policy.Deadline), t.quiesce)
+	release := env.Clock.GetNow().Add(env.Policy.Deadline)
+	if end := t.getExtensionEnd(); end != clock.Never {
+		release = min(release, end.Add(env.Policy.RoundDeadline))
+	}
+	return max(release, t.quiesce)
 }
 
 func (t *root) suspendExtension() {

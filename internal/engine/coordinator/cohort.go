@@ -108,7 +108,7 @@ func (c *cohort) beginRound() {
 	l := c.stream.leader
 	c.round++
 	c.unsent = &protocol.Extend{Pair: protocol.Pair{Coordinator: l.replica.group, Shard: c.stream.shard}, Term: l.term, Round: c.round,
-		Release: l.env.Clock.GetNow().Add(l.env.Policy.Deadline), IsFull: c.needsFull, Leaves: c.leaves}
+		Release: l.env.Clock.GetNow().Add(l.env.Policy.RoundDeadline), IsFull: c.needsFull, Leaves: c.leaves}
 	if c.needsFull {
 		c.fullRound, c.unnamedCount = c.round, c.members.GetLength()
 	}

@@ -44,7 +44,7 @@ func (l *Leader) observeCleanup(t *transaction) {
 // named the coordinator.
 func (l *Leader) IsUnextended(coordinator ident.GroupID, term uint32) bool {
 	c := &l.origins[coordinator].cohort
-	return c.term == term && c.callers.GetLength()+c.others.GetLength() > 0 && c.release.Sub(l.env.Clock.GetNow()) < l.env.Policy.Deadline/2
+	return c.term == term && c.callers.GetLength()+c.others.GetLength() > 0 && c.release.Sub(l.env.Clock.GetNow()) < l.env.Policy.RoundDeadline/2
 }
 
 // VisitHolders calls visit for each coordinator and term that has a lock holder. holders yields them in the order of their arrival.
