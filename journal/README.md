@@ -338,6 +338,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An index build has an unstated byte limit](bug-98-index-build-byte-limit.md)
 - [`GetOutcome` did not renew, although the manual said that every request does](bug-99-get-outcome-does-not-renew.md)
 - [After `add-coordinator`, `add-node` and `init` refused the unchanged topology file](bug-added-coordinator-blocks-add-node.md)
+- [A coordinator that was added after a recovery invalidated the earlier feed cursors](bug-added-coordinator-invalidates-cursor.md)
 - [An incomplete intent on an assumed disk lay in no gap](bug-assumed-disk-hides-incomplete-intent.md)
 - [A refusal by the freight service had no address in the audit log](bug-audit-refusal-lacks-address.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)

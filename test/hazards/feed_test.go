@@ -337,6 +337,24 @@ func TestCursorPassesRecoveredCommits(t *testing.T) {
 	behind.requireKeys("kept", "new", "later")
 }
 
+// Only the added coordinator B loses a commit.
+func TestCursorPassesCommitsOfAddedCoordinator(t *testing.T) {
+	s := newScenario(t, withFixedPlacement, withAddedCoordinator, withReplicas(coordinatorB, nodeB, nodeY, nodeQ))
+	c := &consumer{s: s}
+	s.runFor(stepTimeout)
+	s.crashNode(nodeQ)
+	s.runFor(stepTimeout)
+	s.commitEvent(nodeB, "lost", 0)
+	c.requireKeys("lost")
+	s.crashNode(nodeB)
+	s.crashNode(nodeY)
+	s.cluster.GetNode(nodeQ).Start()
+	s.runFor(stepTimeout)
+	s.recoverAt(nodeQ)
+	s.runFor(progressTimeout)
+	c.requireError(changefeed.ReasonCursorInvalid)
+}
+
 // recoverFromOldDisks commits the event kept. After lag node A fails, and all other disks return to that state.
 // It returns the clock of A at its failure.
 func (s *scenario) recoverFromOldDisks(lag time.Duration) clock.Timestamp {

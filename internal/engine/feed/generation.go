@@ -68,7 +68,9 @@ func (l *Log) OmitRecoverySteps(cutoff, now clock.Timestamp) clock.Timestamp {
 
 // checkGeneration returns an error unless every change of a later generation than that of fetch follows fetch.After.
 func (s *Server) checkGeneration(fetch *changefeed.Fetch) *txerror.Error {
-	if fetch.Generation == s.env.Generation {
+	// An added coordinator lacks the generations before its creation. Unless a recovery has cut its log, it leaves the
+	// check of the generation to the initial coordinators.
+	if fetch.Generation == s.env.Generation || s.isAdded && s.env.Topology.GetGroup(s.group).Descriptor.Generation == 0 {
 		return nil
 	}
 	index := s.log.findGeneration(fetch.Generation)
