@@ -234,6 +234,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
 - [B136: a slow or looping index function stops every node](bug-136-index-function-stalls-node.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
+- [An idle node refused work for good](bug-139-idle-node-stays-overloaded.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
 - [A vanished table, or a discard with the log on another volume, stopped a node](bug-141-vanished-table-and-log-volume.md)
 - [A node that failed during `recover` stopped the whole cluster when it returned](bug-142-returning-node-stops-cluster.md)

@@ -191,6 +191,14 @@ func (g *group) scheduleCheckpoint() {
 	g.bytesSinceCheckpoint, g.isCheckpointRequested = 0, false
 }
 
+// ExpediteCheckpoints makes the next checkpoint of each group due after an eighth of CheckpointBytes, so that its machine
+// keeps fewer changes in memory. A group with a larger state waits for as many bytes, because each checkpoint copies it.
+func (h *Host) ExpediteCheckpoints() {
+	for _, g := range h.groups {
+		g.checkpointBytes = min(g.checkpointBytes, max(h.config.CheckpointBytes/8, g.stateChunkCount*h.config.SnapshotChunkBytes))
+	}
+}
+
 func (g *group) isCheckpointDue() bool {
 	if g.checkpoint != nil || g.isInstallingSnapshot() || g.isMachineEmpty {
 		return false

@@ -65,3 +65,6 @@ func (q *ByteQueue) Pop(byteCount int) {
 		q.freeBlocks = append(q.freeBlocks, block[:0])
 	}
 }
+
+// ReleaseFreeBlocks frees the blocks that the queue keeps for reuse.
+func (q *ByteQueue) ReleaseFreeBlocks() { q.freeBlocks = nil }

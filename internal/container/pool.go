@@ -22,12 +22,7 @@ const maxPoolLength, getsPerTrim = 8192, 1 << 16
 func (p *Pool[T]) Get() *T {
 	p.getCount++
 	if p.getCount == getsPerTrim {
-		if invariant.IsExhaustive {
-			for _, dropped := range p.free[:p.unusedCount/2] {
-				p.poisoner.restoreValue(dropped)
-			}
-		}
-		p.free = slices.Delete(p.free, 0, p.unusedCount/2)
+		p.dropValues(p.unusedCount / 2)
 		p.unusedCount, p.getCount = len(p.free), 0
 	}
 	last := len(p.free) - 1
@@ -44,6 +39,21 @@ func (p *Pool[T]) Get() *T {
 		p.poisoner.restoreValue(value)
 	}
 	return value
+}
+
+// Clear drops all values.
+func (p *Pool[T]) Clear() {
+	p.dropValues(len(p.free))
+	p.free, p.unusedCount = nil, 0
+}
+
+func (p *Pool[T]) dropValues(count int) {
+	if invariant.IsExhaustive {
+		for _, dropped := range p.free[:count] {
+			p.poisoner.restoreValue(dropped)
+		}
+	}
+	p.free = slices.Delete(p.free, 0, count)
 }
 
 // Put offers value, which the caller has reset and no longer references, to a later Get.

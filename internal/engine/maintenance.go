@@ -1,5 +1,7 @@
 package engine
 
+import "github.com/galloway-freight/fencetx/internal/protocol"
+
 // runMaintenance runs the periodic work of each subsystem, once in each maintenanceInterval.
 func (e *Engine) runMaintenance() {
 	if !e.instance.Own.IsValid() {
@@ -13,4 +15,18 @@ func (e *Engine) runMaintenance() {
 	e.maintainLinks()
 	e.maintainTopology()
 	e.reconcileGroups()
+	e.releaseMemory()
+}
+
+// releaseMemory shrinks the followers' caches and the unsaved writes under memory pressure. A leader shrinks its own cache.
+func (e *Engine) releaseMemory() {
+	if e.followerEnv.ReadMemoryPressure() == protocol.MemoryNormal {
+		return
+	}
+	e.host.ExpediteCheckpoints()
+	for _, m := range e.machines {
+		if m.isOnLoop() {
+			m.shard.ReleaseMemory()
+		}
+	}
 }

@@ -85,15 +85,16 @@ func (e *Engine) initFollowerEnvironment(config *Config) {
 		indexes.EnableTimeouts()
 	}
 	e.followerEnv = environment.Environment{
-		Self:        config.Self,
-		Topology:    config.Topology,
-		Settings:    e.settings,
-		Policy:      e.settings.GetPolicy(),
-		Clock:       e.clock,
-		Revocations: e.revocations,
-		Logger:      e.logger,
-		Fail:        e.reportFailure,
-		Indexes:     indexes,
+		GetMemoryPressure: config.GetMemoryPressure,
+		Self:              config.Self,
+		Topology:          config.Topology,
+		Settings:          e.settings,
+		Policy:            e.settings.GetPolicy(),
+		Clock:             e.clock,
+		Revocations:       e.revocations,
+		Logger:            e.logger,
+		Fail:              e.reportFailure,
+		Indexes:           indexes,
 
 		CounterCopies: countercopy.NewStore(config.ReplicatedPrefixes, countercopy.MaxBytes),
 	}

@@ -29,12 +29,14 @@ type ShardLimits struct {
 	MaxLocks int
 }
 
-// MemoryPressure says which work a node refuses because of its live data.
+// MemoryPressure says which memory a node releases, and which work it refuses, because of its live data.
 type MemoryPressure uint8
 
 // The levels of memory pressure.
 const (
 	MemoryNormal MemoryPressure = iota
+	// MemoryElevated shrinks the caches and frees unused capacity, as the higher levels do. It refuses nothing.
+	MemoryElevated
 	// MemoryHigh refuses new interactive transactions, which hold their memory longest.
 	MemoryHigh
 	// MemoryCritical refuses all new transactions, and the growth of large ones.

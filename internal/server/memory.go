@@ -7,8 +7,12 @@ import (
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-// criticalOccupancy is just below the percentage of the memory limit that the collector aims for.
-const criticalOccupancy = 70
+const (
+	// elevatedOccupancy leaves the caches time to shrink before heap.HighOccupancy is reached.
+	elevatedOccupancy = 45
+	// criticalOccupancy is just below the percentage of the memory limit that the collector aims for.
+	criticalOccupancy = 70
+)
 
 func getMemoryPressure() protocol.MemoryPressure {
 	switch occupancy := heap.GetOccupancy(); {
@@ -16,6 +20,8 @@ func getMemoryPressure() protocol.MemoryPressure {
 		return protocol.MemoryCritical
 	case occupancy >= heap.HighOccupancy:
 		return protocol.MemoryHigh
+	case occupancy >= elevatedOccupancy:
+		return protocol.MemoryElevated
 	default:
 		return protocol.MemoryNormal
 	}

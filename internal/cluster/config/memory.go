@@ -11,7 +11,8 @@ const (
 	// The default sizes suit a node with referenceMemoryBytes and at most referenceReplicaCount replicas.
 	referenceMemoryBytes  = 3 << 30
 	referenceReplicaCount = 6
-	// minMemoryScale keeps checkpoints and snapshot chunks large enough to be efficient.
+	// minMemoryScale keeps checkpoints and snapshot chunks large enough to be efficient. It does not apply to
+	// CacheBytes, whose sum would grow with the number of replicas.
 	minMemoryScale = 1.0 / 32
 
 	// minBulkBytes admits a fan-out with 100 records of the maximum size, on a node with bulkDivisor times as much memory.
@@ -34,7 +35,7 @@ func (t *Tuning) fitMemory(limitBytes uint64, replicaCount int) {
 	t.BlockCacheBytes = cmp.Or(t.BlockCacheBytes, uint64(scaleSize(defaultBlockCacheBytes, nodeScale)))
 	t.MaxRunningTransactions = cmp.Or(t.MaxRunningTransactions, uint32(scaleSize(defaults.MaxRunningTransactions, nodeScale)))
 	t.MaxOpenTransactions = cmp.Or(t.MaxOpenTransactions, uint32(scaleSize(defaults.MaxOpenTransactions, replicaScale)))
-	t.CacheBytes = cmp.Or(t.CacheBytes, uint64(scaleSize(defaults.CacheBytes, replicaScale)))
+	t.CacheBytes = cmp.Or(t.CacheBytes, max(uint64(float64(defaults.CacheBytes)*min(replicaScale, 1)), 1))
 	t.VersionBytes = cmp.Or(t.VersionBytes, uint32(scaleSize(defaults.VersionBytes, replicaScale)))
 	t.MaxShardLocks = cmp.Or(t.MaxShardLocks, uint32(scaleSize(defaults.ShardLimits.MaxLocks, replicaScale)))
 	t.MaxShardBytes = cmp.Or(t.MaxShardBytes, max(uint32(scaleSize(defaults.ShardLimits.MaxBytes, replicaScale)), minShardBytes))

@@ -1,11 +1,6 @@
 package config
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/galloway-freight/fencetx/internal/knownbug"
-)
+import "testing"
 
 func TestDefaultSizesFollowTheMemoryLimit(t *testing.T) {
 	for _, test := range []struct {
@@ -31,9 +26,7 @@ func TestCachesOfManyShardsFitTheMemoryLimit(t *testing.T) {
 	const limitBytes, replicaCount = 256 << 20, 3 * 64
 	var tuning Tuning
 	tuning.fitMemory(limitBytes, replicaCount)
-	var violation error
-	if totalBytes := replicaCount * tuning.CacheBytes; totalBytes > limitBytes/2 {
-		violation = fmt.Errorf("the caches of %d replicas may take %d bytes, expected at most half of %d", replicaCount, totalBytes, limitBytes)
+	if totalBytes := replicaCount * tuning.CacheBytes; totalBytes > limitBytes/8 {
+		t.Errorf("the caches of %d replicas may take %d bytes, expected at most an eighth of %d", replicaCount, totalBytes, limitBytes)
 	}
-	knownbug.ExpectFailure(t, "idle-node-stays-overloaded", violation)
 }

@@ -131,3 +131,24 @@ func (x *Index) Delete(hash, reference uint32) {
 	x.getTable(hash).deleteSlot(slot{hash: hash, reference: reference})
 	x.count--
 }
+
+// Shrink rebuilds an index that uses less than a sixteenth of its slots.
+func (x *Index) Shrink() {
+	if x.slotCount <= max(16*x.count, minSlotCount) {
+		return
+	}
+	tables := []table{x.single}
+	if x.parts != nil {
+		tables = x.parts[:]
+	}
+	count := x.count
+	*x = Index{}
+	x.Reserve(count)
+	for _, t := range tables {
+		for _, s := range t.slots {
+			if s.reference != 0 {
+				x.Insert(s.hash, s.reference)
+			}
+		}
+	}
+}

@@ -56,3 +56,23 @@ func TestLargeIndexGrowsInSmallSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestShrinkKeepsReferencesOfSplitIndex(t *testing.T) {
+	const count, keptCount = 200_000, 100
+	var index hashindex.Index
+	getHash := func(reference uint32) uint32 { return reference * 2654435761 }
+	for reference := uint32(1); reference <= count; reference++ {
+		index.Insert(getHash(reference), reference)
+	}
+	for reference := uint32(keptCount + 1); reference <= count; reference++ {
+		index.Delete(getHash(reference), reference)
+	}
+	if index.Shrink(); index.GetCount() != keptCount || index.GetMemoryBytes() > 32*keptCount {
+		t.Errorf("the index has %d references in %d bytes, expected %d in at most %d", index.GetCount(), index.GetMemoryBytes(), keptCount, 32*keptCount)
+	}
+	for reference := uint32(1); reference <= keptCount; reference++ {
+		if found := index.Peek(getHash(reference)); found != reference {
+			t.Fatalf("the search for %d returned %d", reference, found)
+		}
+	}
+}

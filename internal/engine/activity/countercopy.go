@@ -26,7 +26,7 @@ func (r *Runtime) readClocks() countercopy.Reading {
 // mayKeepCopies is false while the node cannot measure the age of a copy, or lacks the memory for it.
 func (r *Runtime) mayKeepCopies() bool {
 	env := r.env
-	return !env.Clock.IsInDoubt(env.Settings.SkewBound) && (env.GetMemoryPressure == nil || env.GetMemoryPressure() == protocol.MemoryNormal)
+	return !env.Clock.IsInDoubt(env.Settings.SkewBound) && env.ReadMemoryPressure() < protocol.MemoryHigh
 }
 
 func (r *Runtime) acceptsCopies(request *protocol.Request) bool {

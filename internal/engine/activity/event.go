@@ -33,7 +33,7 @@ func (a *Activity) addEvent(event []byte) *txerror.Error {
 		return err
 	case a.IsSnapshot():
 		return errSnapshotEvent
-	case byteCount > maxSmallEventBytes && r.env.GetMemoryPressure != nil && r.env.GetMemoryPressure() == protocol.MemoryCritical:
+	case byteCount > maxSmallEventBytes && r.env.ReadMemoryPressure() == protocol.MemoryCritical:
 		return r.refuseRequest(protocol.MemoryRetryDelay, "has no memory for %d bytes of events", byteCount)
 	}
 	a.events = append(a.events, event...)

@@ -74,6 +74,14 @@ type Environment struct {
 	Stages   stage.Table
 }
 
+// ReadMemoryPressure returns the node's current level.
+func (e *Environment) ReadMemoryPressure() protocol.MemoryPressure {
+	if e.GetMemoryPressure == nil {
+		return protocol.MemoryNormal
+	}
+	return e.GetMemoryPressure()
+}
+
 // SendToLeader sends message to the last known leader of group.
 func (e *Environment) SendToLeader(group ident.GroupID, message protocol.Message) {
 	e.Links.Send(e.Routes.GetLeader(group), message)

@@ -57,10 +57,18 @@ func (table *Table) isFull() bool {
 	return limits.MaxBytes > 0 && table.changedBytes > limits.MaxBytes || limits.MaxLocks > 0 && table.holderCount >= limits.MaxLocks
 }
 
+// ClearPools frees the objects that the table keeps for reuse.
+func (table *Table) ClearPools() {
+	table.holderPool.Clear()
+	table.locksPool.Clear()
+	table.changesPool.Clear()
+	table.groupPool = groupPool{}
+}
+
 // SetMemoryPressure records the pressure of the table's node at now.
 func (table *Table) SetMemoryPressure(pressure protocol.MemoryPressure, now clock.Timestamp) {
 	maxBytes := table.changedBytes + maxExemptGrowthBytes
-	if table.MemoryPressure == protocol.MemoryNormal {
+	if table.MemoryPressure < protocol.MemoryHigh {
 		table.maxExemptAge, table.maxExemptBytes = now.Add(pressureGracePeriod), maxBytes
 	}
 	table.maxExemptBytes = min(table.maxExemptBytes, maxBytes)

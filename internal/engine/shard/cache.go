@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -26,6 +27,9 @@ const (
 
 // poisonedValue has a kind that no decoder accepts.
 var poisonedValue = protocol.Value{Kind: math.MaxUint8, Counter: math.MinInt64 / 3, Bytes: []byte("<memory of evicted record>")}
+
+// releasedSlab replaces each slab whose memory is freed, so that a stale reference finds an unused slot. Nothing writes to it.
+var releasedSlab = make([]cachedRecord, recordsPerSlab)
 
 // cachedRecord fills three cache lines. A short name is stored in it, so that a lookup touches no others.
 // Record.Key.Name is therefore valid only until the record is evicted.
@@ -55,6 +59,8 @@ type cache struct {
 	// A pointer to an array would need a nil check, which reads the slab's first line.
 	slabs [][]cachedRecord
 	free  []uint32
+	// releasedNumbers has the index of each releasedSlab in slabs, in descending order. free has none of their slots.
+	releasedNumbers []int
 	// hand is the reference that the eviction, a generalized CLOCK, examined last.
 	hand       uint32
 	byteCount  int
@@ -90,13 +96,49 @@ func copyKey(key protocol.Key, buffer []byte) protocol.Key {
 	return protocol.Key{Space: key.Space, Name: unsafe.String(&buffer[0], copy(buffer, key.Name))}
 }
 
+func (c *cache) allocateSlab() {
+	number := len(c.slabs)
+	if last := len(c.releasedNumbers) - 1; last >= 0 {
+		number, c.releasedNumbers = c.releasedNumbers[last], c.releasedNumbers[:last]
+	}
+	c.slabs = container.Extend(c.slabs, number+1)
+	c.slabs[number] = make([]cachedRecord, recordsPerSlab)
+	for offset := range recordsPerSlab {
+		c.free = append(c.free, uint32((number+1)*recordsPerSlab-offset))
+	}
+}
+
+// releaseEmptySlabs frees each slab without a record. New records then fill the lowest slabs, so that the others drain.
+func (c *cache) releaseEmptySlabs() {
+	if len(c.free) < recordsPerSlab {
+		return
+	}
+	freeMasks := make([][recordsPerSlab / 64]uint64, len(c.slabs))
+	for _, reference := range c.free {
+		offset := (reference - 1) % recordsPerSlab
+		freeMasks[(reference-1)/recordsPerSlab][offset/64] |= 1 << (offset % 64)
+	}
+	c.free, c.releasedNumbers = nil, nil
+	for number, masks := range slices.Backward(freeMasks) {
+		if slices.Min(masks[:]) == math.MaxUint64 || c.isReleased(number) {
+			c.slabs[number], c.releasedNumbers = releasedSlab, append(c.releasedNumbers, number)
+			continue
+		}
+		for offset := recordsPerSlab - 1; offset >= 0; offset-- {
+			if masks[offset/64]&(1<<(offset%64)) != 0 {
+				c.free = append(c.free, uint32(number*recordsPerSlab+offset+1))
+			}
+		}
+	}
+	c.index.Shrink()
+}
+
+func (c *cache) isReleased(number int) bool { return &c.slabs[number][0] == &releasedSlab[0] }
+
 // addRecord adds an unloaded record.
 func (c *cache) addRecord(key protocol.Key, hash uint32) (reference uint32) {
 	if len(c.free) == 0 {
-		c.slabs = append(c.slabs, make([]cachedRecord, recordsPerSlab))
-		for offset := range recordsPerSlab {
-			c.free = append(c.free, uint32(len(c.slabs)*recordsPerSlab-offset))
-		}
+		c.allocateSlab()
 	}
 	reference = c.free[len(c.free)-1]
 	c.free = c.free[:len(c.free)-1]
@@ -209,12 +251,18 @@ func (l *Leader) evictIfIdle(reference uint32) {
 	}
 }
 
-// evictRecords enforces CacheBytes, which the store's flushed write sets share.
-func (l *Leader) evictRecords() {
-	c, maxBytes := &l.cache, l.env.Settings.CacheBytes-l.replica.store.flushedBytes
+// evictRecords enforces CacheBytes.
+func (l *Leader) evictRecords() { l.evictRecordsAbove(l.env.Settings.CacheBytes, maxEvictionSteps) }
+
+// evictRecordsAbove examines at most maxSteps slots. The store's flushed write sets share cacheBytes.
+func (l *Leader) evictRecordsAbove(cacheBytes, maxSteps int) {
+	c, maxBytes := &l.cache, cacheBytes-l.replica.store.flushedBytes
 	capacity := len(c.slabs) * recordsPerSlab
-	for steps := min(capacity, maxEvictionSteps); steps > 0 && c.byteCount > maxBytes; steps-- {
+	for steps := min(capacity-len(c.releasedNumbers)*recordsPerSlab, maxSteps); steps > 0 && c.byteCount > maxBytes; steps-- {
 		c.hand = c.hand%uint32(capacity) + 1
+		for len(c.releasedNumbers) > 0 && c.isReleased(int(c.hand-1)/recordsPerSlab) {
+			c.hand = ((c.hand-1)/recordsPerSlab+1)*recordsPerSlab%uint32(capacity) + 1
+		}
 		if record := c.getRecord(c.hand); record.hitCount > 0 {
 			record.hitCount--
 		} else {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/invariant"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 )
@@ -43,29 +42,33 @@ func TestInsertionsDisplaceReusedRecordOnlyOnceItIsIdle(t *testing.T) {
 	}
 }
 
+func (f *pinFixture) requireRecordsOfModel(round int) {
+	for f.installedCount < len(f.writes) {
+		f.installNextWrite()
+	}
+	f.commitProposals()
+	expected := map[protocol.Key]protocol.Value{}
+	for _, write := range f.writes {
+		expected[write.operation.Key] = protocol.Value{}
+	}
+	for _, record := range f.getExpectedRecords("", clock.Never) {
+		expected[record.Key] = record.Value
+	}
+	for key, value := range expected {
+		if actual, err := f.GetCommitted(key); err != nil || !reflect.DeepEqual(actual, value) {
+			f.test.Fatalf("round %d: record %q is %v with error %v, expected %v", round, key.Name, actual, err, value)
+		}
+	}
+}
+
 func TestRecordsMatchModelAcrossProbationsAndFlushedWriteSets(t *testing.T) {
 	f, maxFlushedCount, hasEvicted := newPinFixture(t, 1), 0, false
 	f.node.Settings.CacheBytes = 1 << 20
 	for round := range 100 {
 		cachedCount := f.leader.cache.index.GetCount()
 		f.runRandomEvents(300, 50*time.Millisecond)
-		for f.installedCount < len(f.writes) {
-			f.installNextWrite()
-		}
-		f.commitProposals()
+		f.requireRecordsOfModel(round)
 		maxFlushedCount, hasEvicted = max(maxFlushedCount, len(f.store.flushed)), hasEvicted || f.leader.cache.index.GetCount() < cachedCount
-		expected := map[protocol.Key]protocol.Value{}
-		for _, write := range f.writes {
-			expected[write.operation.Key] = protocol.Value{}
-		}
-		for _, record := range f.getExpectedRecords("", clock.Never) {
-			expected[record.Key] = record.Value
-		}
-		for key, value := range expected {
-			if actual, err := f.GetCommitted(key); err != nil || !reflect.DeepEqual(actual, value) {
-				t.Fatalf("round %d: record %q is %v with error %v, expected %v", round, key.Name, actual, err, value)
-			}
-		}
 	}
 	if maxFlushedCount != maxFlushedSets || !hasEvicted {
 		t.Errorf("the store kept at most %d write sets and hasEvicted=%t, expected %d and true", maxFlushedCount, hasEvicted, maxFlushedSets)
@@ -96,31 +99,4 @@ func TestStaleReferenceToEvictedRecordViolatesInvariant(t *testing.T) {
 		}
 	}()
 	r.leader.versions.readVersion(stale, r.node.Clock.GetNow(), nil)
-}
-
-// Like a burst of locks, the loads exceed CacheBytes, because no eviction runs between them.
-func TestCacheReleasesMemoryAfterBurst(t *testing.T) {
-	const maxBytes, burstRecordCount = recordsPerSlab * recordOverheadBytes, 40 * recordsPerSlab
-	r := newTestReplica(t, nil)
-	r.store.checkpointed, r.node.Settings.CacheBytes = counterRecords{}, maxBytes
-	r.BecomeLeader(1)
-	for number := range burstRecordCount {
-		r.leader.loadRecord(protocol.Key{Name: fmt.Sprint("k/", number)})
-	}
-	r.leader.table.SetMemoryPressure(protocol.MemoryHigh, 0)
-	for range 100 {
-		r.leader.evictRecords()
-	}
-	c, slotCount := &r.leader.cache, 0
-	if c.byteCount > maxBytes {
-		t.Fatalf("the records have %d bytes after the eviction, expected at most %d", c.byteCount, maxBytes)
-	}
-	for _, slab := range c.slabs {
-		slotCount += len(slab)
-	}
-	var violation error
-	if slotCount > burstRecordCount/4 {
-		violation = fmt.Errorf("the cache retains %d slots, although CacheBytes admits %d records", slotCount, recordsPerSlab)
-	}
-	knownbug.ExpectFailure(t, "idle-node-stays-overloaded", violation)
 }

@@ -109,6 +109,7 @@ type Leader struct {
 	started, deferred container.List[*ActivityRegistration]
 	durableWaits      container.Queue[durableWait]
 	inspectionTicker  timer.Ticker
+	capacityTicker    timer.Ticker
 	inquiryThrottle   timer.Throttle
 	scratch           wire.Writer
 	views             []*View
@@ -301,9 +302,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	l.abortRevokedSubtrees()
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
-		if l.env.GetMemoryPressure != nil {
-			l.table.SetMemoryPressure(l.env.GetMemoryPressure(), now)
-		}
+		l.table.SetMemoryPressure(l.env.ReadMemoryPressure(), now)
 		l.table.Inspect(now, (*inquirer)(l))
 		l.expireDirectReads(now)
 		l.trimSlotLog()
@@ -315,6 +314,9 @@ func (l *Leader) Advance() (hasMore bool) {
 		horizon := now.Add(-l.env.Settings.Deadline - l.getMaxSnapshotAge())
 		l.versions.trimVersions(horizon, l.env.Settings.VersionBytes)
 		l.endProbations(horizon.Add(-probationMargin))
+		if l.table.MemoryPressure != protocol.MemoryNormal {
+			l.releaseMemory(l.table.MemoryPressure)
+		}
 	}
 	if l.hasOldSlots {
 		l.table.Budget.Renew()
