@@ -81,7 +81,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 	omitStoppedPeers(result.Nodes)
 	leaderTerms := findLeaderTerms(result.Nodes)
 	var maxSkew time.Duration
-	result.IsHealthy = len(result.UnreachableNodes) == 0
+	result.IsHealthy = len(result.UnreachableNodes) == 0 && !hasHarmfulDelay(result.Nodes)
 	result.Counters = &adminv1.Counters{}
 	for _, node := range result.Nodes {
 		result.IsHealthy = result.IsHealthy && node.IsReady && !node.IsClockDoubt

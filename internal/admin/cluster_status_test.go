@@ -145,6 +145,37 @@ func TestSlowNodeOrCutLinkMakesTheClusterDegraded(t *testing.T) {
 	}
 }
 
+// Node n4 leads no group and follows n1. Node n5 has the replicas of the test case.
+func TestSlowProcessorDegradesTheClusterOnlyWhileRequestsWaitForIt(t *testing.T) {
+	const delay = 100 * time.Millisecond
+	newSlowStatus := func(name, cause string, delay time.Duration, replicas ...*adminv1.ReplicaStatus) *adminv1.NodeStatus {
+		return &adminv1.NodeStatus{Name: name, Instance: "1", IsReady: true, SlowCause: cause, SlowDelay: durationpb.New(delay), Replicas: replicas}
+	}
+	newReplica := func(group uint32, role, leader string) *adminv1.ReplicaStatus {
+		return &adminv1.ReplicaStatus{GroupId: group, Role: role, Leader: leader, IsRecovered: true}
+	}
+	for name, test := range map[string]struct {
+		node      *adminv1.NodeStatus
+		isHealthy bool
+	}{
+		"follower of another group":  {newSlowStatus("n5", "processor", delay, newReplica(2, "follower", "n1")), true},
+		"second follower of a group": {newSlowStatus("n5", "processor", delay, newReplica(1, "follower", "n1")), false},
+		"learner of that group":      {newSlowStatus("n5", "processor", delay, newReplica(1, "learner", "n1")), true},
+		"leader":                     {newSlowStatus("n5", "processor", delay, newReplica(2, "leader", "n5")), false},
+		"leader after the delay":     {newSlowStatus("n5", "processor", 0, newReplica(2, "leader", "n5")), true},
+		"follower with a slow disk":  {newSlowStatus("n5", "disk", delay, newReplica(2, "follower", "n1")), false},
+		"follower with a slow link":  {newSlowStatus("n5", "network", delay, newReplica(2, "follower", "n1")), false},
+		"disk after the delay":       {newSlowStatus("n5", "disk", time.Millisecond, newReplica(2, "follower", "n1")), true},
+	} {
+		status := &adminv1.ClusterStatus{Nodes: []*adminv1.NodeStatus{newLeaderStatus(1),
+			newSlowStatus("n4", "processor", delay, newReplica(1, "follower", "n1")), test.node}}
+		summarizeNodes(status, &topology.Topology{})
+		if status.IsHealthy != test.isHealthy || len(ListDegradations(test.node)) != 1 {
+			t.Errorf("%s: healthy = %t with %q, expected %t with one description", name, status.IsHealthy, ListDegradations(test.node), test.isHealthy)
+		}
+	}
+}
+
 func TestSilentPeerMakesTheClusterDegraded(t *testing.T) {
 	node, peer := newLeaderStatus(2), newLeaderStatus(3)
 	node.SilentPeers = []string{peer.Name, "stopped"}

@@ -9,13 +9,39 @@ import (
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 )
 
-// causeOverload is health.CauseOverload. An operator's client does not link that package.
-const causeOverload = "overload"
+// These are values of health.Cause. An operator's client does not link that package.
+const causeProcessor, causeOverload = "processor", "overload"
 
-// isDegraded reports a fault of the node's machine, links or clients file. An overload is no fault.
+// minHarmfulDelay is the NodeStatus.SlowDelay below which the cause has ended, and the node only waits out its hold time.
+const minHarmfulDelay = 10 * time.Millisecond
+
+// isDegraded reports a fault of the node's links or clients file.
 func isDegraded(node *adminv1.NodeStatus) bool {
-	return node.SlowCause != "" && node.SlowCause != causeOverload || len(node.DetouredPeers)+len(node.SilentPeers) > 0 ||
-		node.ClientsFileError != ""
+	return len(node.DetouredPeers)+len(node.SilentPeers) > 0 || node.ClientsFileError != ""
+}
+
+// hasHarmfulDelay reports a slow disk or network, or a group whose leader or quorum has a slow processor. An overload is no
+// fault, and among hundreds of virtual machines some host always withholds a processor (journal/bug-status-check-on-many-machines.md).
+func hasHarmfulDelay(nodes []*adminv1.NodeStatus) bool {
+	hasSlowVoter := map[uint32]bool{}
+	for _, node := range nodes {
+		if node.SlowCause == "" || node.SlowCause == causeOverload || node.SlowDelay.AsDuration() < minHarmfulDelay {
+			continue
+		}
+		if node.SlowCause != causeProcessor {
+			return true
+		}
+		for _, replica := range node.Replicas {
+			if replica.Role == roleLearner || replica.Role == roleRemoved {
+				continue
+			}
+			if replica.Leader == node.Name || hasSlowVoter[replica.GroupId] {
+				return true
+			}
+			hasSlowVoter[replica.GroupId] = true
+		}
+	}
+	return false
 }
 
 // ListDegradations describes why work avoids the node or one of its links, and an invalid clients file.

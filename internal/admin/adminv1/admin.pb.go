@@ -287,8 +287,9 @@ type ClusterStatus struct {
 	Deadline          *durationpb.Duration   `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	SkewBound         *durationpb.Duration   `protobuf:"bytes,4,opt,name=skew_bound,json=skewBound,proto3" json:"skew_bound,omitempty"`
 	Sites             []string               `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
-	// Every node is reachable and ready, with valid certificates. None is in clock doubt, cut from a peer, or slow for a
-	// cause other than overload. Every group has a leader and at least three voters, and data_problems is empty.
+	// Every node is reachable and ready, with valid certificates. None is in clock doubt, cut from a peer, or delayed by its
+	// disk or network. Every group has a leader and at least three voters, of which neither the leader nor two are delayed by
+	// their processors. data_problems is empty.
 	IsHealthy        bool               `protobuf:"varint,6,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	UnreachableNodes []*UnreachableNode `protobuf:"bytes,7,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The sites with no reachable node.
