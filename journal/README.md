@@ -342,6 +342,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A coordinator that was added after a recovery invalidated the earlier feed cursors](bug-added-coordinator-invalidates-cursor.md)
 - [An incomplete intent on an assumed disk lay in no gap](bug-assumed-disk-hides-incomplete-intent.md)
 - [A refusal by the freight service had no address in the audit log](bug-audit-refusal-lacks-address.md)
+- [`bootstrap` connected one node to every other](bug-bootstrap-connects-to-every-node.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
@@ -491,6 +492,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A repeated restore omitted the records of a shard that had split](bug-split-of-a-reopened-shard.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
+- [`status --check` often failed on hundreds of machines](bug-status-check-on-many-machines.md)
 - [A timeout hid a required operation of a call](bug-timeout-hides-required-operation.md)
 - [Two dead machines disconnected two sites](bug-two-dead-machines-disconnect-sites.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)

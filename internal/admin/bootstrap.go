@@ -6,19 +6,13 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
-
-// bootstrapRequestTimeout covers the handshakes of maxConcurrentRequests new connections, and a sync.
-const bootstrapRequestTimeout = 5 * time.Second
 
 // BootstrapAdvice tells an operator what nodes with empty data directories wait for.
 const BootstrapAdvice = "if the cluster is new, start all its nodes and run `fencetx bootstrap`; " +
@@ -70,52 +64,6 @@ func DecodeBootstrapPlan(message *adminv1.BootstrapPlan) bootstrap.Plan {
 		Token: convertToken(message.GetToken()), GroupCount: int(message.GetGroupCount()),
 		PendingTokens: container.ConvertSlice(message.GetPendingTokens(), convertToken),
 		Process:       convertProcess(message.GetProcess()), PendingProcesses: container.ConvertSlice(message.GetPendingProcesses(), convertProcess)}
-}
-
-// AdvanceBootstrap is bootstrap.Advance over the client ports of cluster.
-func AdvanceBootstrap(ctx context.Context, cluster Cluster, candidate instance.ID) bootstrap.Progress {
-	return bootstrap.Advance(cluster.GetTopology(), bootstrapNodes{ctx: ctx, cluster: cluster}, candidate)
-}
-
-// bootstrapNodes implements bootstrap.Nodes for one request.
-type bootstrapNodes struct {
-	ctx     context.Context
-	cluster Cluster
-}
-
-func (b bootstrapNodes) newClient(node ident.NodeID) (*Client, *adminv1.Target) {
-	member := b.cluster.GetMember(node)
-	return NewClientWith(b.cluster.HTTPClient, member.GetClientURL()), &adminv1.Target{ClusterId: b.cluster.ID, Node: member.Name}
-}
-
-func (b bootstrapNodes) FetchReport(node ident.NodeID) (bootstrap.Report, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, bootstrapRequestTimeout)
-	defer cancel()
-	client, target := b.newClient(node)
-	response, err := callMethod(ctx, client, client.service.GetBootstrapReport, &adminv1.GetBootstrapReportRequest{Target: target})
-	return bootstrap.Report{Plan: DecodeBootstrapPlan(response.GetPlan()), TopologyVersion: int(response.GetTopologyVersion()),
-		KnowsAllPeers: response.GetKnowsAllPeers()}, err
-}
-
-func (b bootstrapNodes) SendPlan(node ident.NodeID, plan bootstrap.Plan) error {
-	ctx, cancel := context.WithTimeout(b.ctx, bootstrapRequestTimeout)
-	defer cancel()
-	client, target := b.newClient(node)
-	request := &adminv1.ApplyBootstrapPlanRequest{Target: target, Plan: EncodeBootstrapPlan(plan)}
-	_, err := callMethod(ctx, client, client.service.ApplyBootstrapPlan, request)
-	return err
-}
-
-func (bootstrapNodes) RunRequests(count int, request func(index int)) {
-	var requests errgroup.Group
-	requests.SetLimit(maxConcurrentRequests)
-	for index := range count {
-		requests.Go(func() error {
-			request(index)
-			return nil
-		})
-	}
-	_ = requests.Wait() // No function returns an error.
 }
 
 // describeEmptyNodes takes those of answeringCount nodes that have no instance.

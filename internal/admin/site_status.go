@@ -52,8 +52,7 @@ func (g siteGatherer) askSite(ctx context.Context, site *topology.Site) *adminv1
 	}
 	delegationContext, cancel := context.WithTimeout(ctx, delegationTimeout)
 	defer cancel()
-	isDelegate := func(id ident.NodeID) bool { return g.cluster.GetMember(id).Name == answers.Nodes[0].Name }
-	delegate := g.cluster.GetMember(site.Nodes[slices.IndexFunc(site.Nodes, isDelegate)])
+	delegate := g.cluster.GetMember(g.cluster.GetTopology().FindNode(answers.Nodes[0].Name).ID)
 	client := NewClientWith(g.cluster.HTTPClient, delegate.GetClientURL())
 	request := &adminv1.GetSiteStatusRequest{Target: &adminv1.Target{ClusterId: g.cluster.ID, Node: delegate.Name}}
 	response, err := callMethod(delegationContext, client, client.service.GetSiteStatus, request)

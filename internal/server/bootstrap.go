@@ -38,11 +38,18 @@ func (a adminService) Bootstrap(ctx context.Context, _ *connect.Request[adminv1.
 		WaitReason: progress.WaitReason, Instance: progress.Instance.String(), IsCreated: progress.HasAppliedPlan}), nil
 }
 
-func (a adminService) GetBootstrapReport(_ context.Context, request *connect.Request[adminv1.GetBootstrapReportRequest],
+func (a adminService) GetBootstrapReport(ctx context.Context, request *connect.Request[adminv1.GetBootstrapReportRequest],
 ) (*connect.Response[adminv1.GetBootstrapReportResponse], error) {
 	s := a.server
 	if err := s.checkTarget(request.Msg.Target); err != nil {
 		return nil, err
+	}
+	if len(request.Msg.Target.GetDelegatedNodeIds()) > 0 {
+		response, err := admin.FetchDelegatedReports(ctx, s.getPeers(), request.Msg)
+		if err != nil {
+			return nil, newArgumentError("%w", err)
+		}
+		return connect.NewResponse(response), nil
 	}
 	return connect.NewResponse(&adminv1.GetBootstrapReportResponse{
 		Plan:            admin.EncodeBootstrapPlan(s.bootstrapProcess.ReadPlan()),
@@ -51,10 +58,17 @@ func (a adminService) GetBootstrapReport(_ context.Context, request *connect.Req
 	}), nil
 }
 
-func (a adminService) ApplyBootstrapPlan(_ context.Context, request *connect.Request[adminv1.ApplyBootstrapPlanRequest],
+func (a adminService) ApplyBootstrapPlan(ctx context.Context, request *connect.Request[adminv1.ApplyBootstrapPlanRequest],
 ) (*connect.Response[adminv1.ApplyBootstrapPlanResponse], error) {
 	if err := a.server.checkTarget(request.Msg.Target); err != nil {
 		return nil, err
+	}
+	if len(request.Msg.Target.GetDelegatedNodeIds()) > 0 {
+		response, err := admin.SendDelegatedPlans(ctx, a.server.getPeers(), request.Msg)
+		if err != nil {
+			return nil, newArgumentError("%w", err)
+		}
+		return connect.NewResponse(response), nil
 	}
 	if err := a.server.bootstrapProcess.ApplyPlan(admin.DecodeBootstrapPlan(request.Msg.Plan)); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

@@ -1,7 +1,6 @@
 package hazards
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -52,9 +51,10 @@ func TestEmptyDisksReplaceData(t *testing.T) {
 func TestLatePlanLeavesReplicaBlank(t *testing.T) {
 	s := newLossScenario(t)
 	s.wipeDisks(slices.Concat(lossMembers, lossWitnesses)...)
-	nodes, layout := harness.BootstrapNodes{Cluster: s.cluster}, s.cluster.GetNode(nodeA).GetEngine().GetTopology()
+	nodes := harness.BootstrapNodes{Cluster: s.cluster, LostPlans: []ident.NodeID{nodeY, nodeZ}}
+	layout := s.cluster.GetNode(nodeA).GetEngine().GetTopology()
 	s.runFor(time.Second)
-	progress := bootstrap.Advance(layout, interruptedNodes{nodes, []ident.NodeID{nodeY, nodeZ}}, instance.NewID(1, 1))
+	progress := bootstrap.Advance(layout, nodes, instance.NewID(1, 1))
 	s.requireSetup(progress.HasAppliedPlan && progress.WaitReason != "", "the bootstrap was not interrupted")
 	s.requireBlankQuorum(shardX, nodeY, nodeZ)
 	s.startBootstrap()
@@ -62,17 +62,4 @@ func TestLatePlanLeavesReplicaBlank(t *testing.T) {
 		t.Fatal("Y is not ready after the repeated bootstrap")
 	}
 	s.commitWriter(x)
-}
-
-// interruptedNodes loses the plans for omitted.
-type interruptedNodes struct {
-	harness.BootstrapNodes
-	omitted []ident.NodeID
-}
-
-func (n interruptedNodes) SendPlan(node ident.NodeID, plan bootstrap.Plan) error {
-	if slices.Contains(n.omitted, node) {
-		return context.Canceled
-	}
-	return n.BootstrapNodes.SendPlan(node, plan)
 }

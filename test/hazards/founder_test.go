@@ -21,8 +21,8 @@ func newEmptyScenario(t *testing.T) *scenario {
 
 // advanceBootstrap takes one step of a bootstrap whose plans for omitted are lost.
 func (s *scenario) advanceBootstrap(omitted ...ident.NodeID) {
-	nodes, layout := harness.BootstrapNodes{Cluster: s.cluster}, s.cluster.GetNode(nodeA).GetEngine().GetTopology()
-	progress := bootstrap.Advance(layout, interruptedNodes{nodes, omitted}, instance.NewID(1, 1))
+	nodes, layout := harness.BootstrapNodes{Cluster: s.cluster, LostPlans: omitted}, s.cluster.GetNode(nodeA).GetEngine().GetTopology()
+	progress := bootstrap.Advance(layout, nodes, instance.NewID(1, 1))
 	s.requireSetup(progress.HasAppliedPlan, "the bootstrap has applied no plan: %s", progress.WaitReason)
 }
 

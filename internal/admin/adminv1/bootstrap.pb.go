@@ -267,8 +267,10 @@ type GetBootstrapReportResponse struct {
 	TopologyVersion uint32         `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// False while a node may run that the topology lacks.
 	KnowsAllPeers bool `protobuf:"varint,3,opt,name=knows_all_peers,json=knowsAllPeers,proto3" json:"knows_all_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The only field if the target has delegated_node_ids.
+	DelegatedResults []*DelegatedBootstrapResult `protobuf:"bytes,4,rep,name=delegated_results,json=delegatedResults,proto3" json:"delegated_results,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetBootstrapReportResponse) Reset() {
@@ -322,17 +324,89 @@ func (x *GetBootstrapReportResponse) GetKnowsAllPeers() bool {
 	return false
 }
 
-type ApplyBootstrapPlanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Plan          *BootstrapPlan         `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+func (x *GetBootstrapReportResponse) GetDelegatedResults() []*DelegatedBootstrapResult {
+	if x != nil {
+		return x.DelegatedResults
+	}
+	return nil
+}
+
+// DelegatedBootstrapResult is the answer of the node with the same index in Target.delegated_node_ids.
+type DelegatedBootstrapResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name that the delegate has for that node.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Empty if the request has succeeded.
+	Error         string                      `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Report        *GetBootstrapReportResponse `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *DelegatedBootstrapResult) Reset() {
+	*x = DelegatedBootstrapResult{}
+	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegatedBootstrapResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegatedBootstrapResult) ProtoMessage() {}
+
+func (x *DelegatedBootstrapResult) ProtoReflect() protoreflect.Message {
+	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegatedBootstrapResult.ProtoReflect.Descriptor instead.
+func (*DelegatedBootstrapResult) Descriptor() ([]byte, []int) {
+	return file_fencetx_admin_v1_bootstrap_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DelegatedBootstrapResult) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DelegatedBootstrapResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *DelegatedBootstrapResult) GetReport() *GetBootstrapReportResponse {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+type ApplyBootstrapPlanRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Plan   *BootstrapPlan         `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	// In place of plan, one for each of the target's delegated_node_ids.
+	DelegatedPlans []*BootstrapPlan `protobuf:"bytes,3,rep,name=delegated_plans,json=delegatedPlans,proto3" json:"delegated_plans,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *ApplyBootstrapPlanRequest) Reset() {
 	*x = ApplyBootstrapPlanRequest{}
-	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[5]
+	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +418,7 @@ func (x *ApplyBootstrapPlanRequest) String() string {
 func (*ApplyBootstrapPlanRequest) ProtoMessage() {}
 
 func (x *ApplyBootstrapPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[5]
+	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +431,7 @@ func (x *ApplyBootstrapPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyBootstrapPlanRequest.ProtoReflect.Descriptor instead.
 func (*ApplyBootstrapPlanRequest) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_bootstrap_proto_rawDescGZIP(), []int{5}
+	return file_fencetx_admin_v1_bootstrap_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ApplyBootstrapPlanRequest) GetTarget() *Target {
@@ -374,15 +448,23 @@ func (x *ApplyBootstrapPlanRequest) GetPlan() *BootstrapPlan {
 	return nil
 }
 
+func (x *ApplyBootstrapPlanRequest) GetDelegatedPlans() []*BootstrapPlan {
+	if x != nil {
+		return x.DelegatedPlans
+	}
+	return nil
+}
+
 type ApplyBootstrapPlanResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState      `protogen:"open.v1"`
+	DelegatedResults []*DelegatedBootstrapResult `protobuf:"bytes,1,rep,name=delegated_results,json=delegatedResults,proto3" json:"delegated_results,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ApplyBootstrapPlanResponse) Reset() {
 	*x = ApplyBootstrapPlanResponse{}
-	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[6]
+	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +476,7 @@ func (x *ApplyBootstrapPlanResponse) String() string {
 func (*ApplyBootstrapPlanResponse) ProtoMessage() {}
 
 func (x *ApplyBootstrapPlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[6]
+	mi := &file_fencetx_admin_v1_bootstrap_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +489,14 @@ func (x *ApplyBootstrapPlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyBootstrapPlanResponse.ProtoReflect.Descriptor instead.
 func (*ApplyBootstrapPlanResponse) Descriptor() ([]byte, []int) {
-	return file_fencetx_admin_v1_bootstrap_proto_rawDescGZIP(), []int{6}
+	return file_fencetx_admin_v1_bootstrap_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ApplyBootstrapPlanResponse) GetDelegatedResults() []*DelegatedBootstrapResult {
+	if x != nil {
+		return x.DelegatedResults
+	}
+	return nil
 }
 
 var File_fencetx_admin_v1_bootstrap_proto protoreflect.FileDescriptor
@@ -432,15 +521,22 @@ const file_fencetx_admin_v1_bootstrap_proto_rawDesc = "" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12+\n" +
 	"\x11pending_processes\x18\a \x03(\x06R\x10pendingProcesses\"M\n" +
 	"\x19GetBootstrapReportRequest\x120\n" +
-	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\xa4\x01\n" +
+	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\"\xfd\x01\n" +
 	"\x1aGetBootstrapReportResponse\x123\n" +
 	"\x04plan\x18\x01 \x01(\v2\x1f.fencetx.admin.v1.BootstrapPlanR\x04plan\x12)\n" +
 	"\x10topology_version\x18\x02 \x01(\rR\x0ftopologyVersion\x12&\n" +
-	"\x0fknows_all_peers\x18\x03 \x01(\bR\rknowsAllPeers\"\x82\x01\n" +
+	"\x0fknows_all_peers\x18\x03 \x01(\bR\rknowsAllPeers\x12W\n" +
+	"\x11delegated_results\x18\x04 \x03(\v2*.fencetx.admin.v1.DelegatedBootstrapResultR\x10delegatedResults\"\x8a\x01\n" +
+	"\x18DelegatedBootstrapResult\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12D\n" +
+	"\x06report\x18\x03 \x01(\v2,.fencetx.admin.v1.GetBootstrapReportResponseR\x06report\"\xcc\x01\n" +
 	"\x19ApplyBootstrapPlanRequest\x120\n" +
 	"\x06target\x18\x01 \x01(\v2\x18.fencetx.admin.v1.TargetR\x06target\x123\n" +
-	"\x04plan\x18\x02 \x01(\v2\x1f.fencetx.admin.v1.BootstrapPlanR\x04plan\"\x1c\n" +
-	"\x1aApplyBootstrapPlanResponseB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
+	"\x04plan\x18\x02 \x01(\v2\x1f.fencetx.admin.v1.BootstrapPlanR\x04plan\x12H\n" +
+	"\x0fdelegated_plans\x18\x03 \x03(\v2\x1f.fencetx.admin.v1.BootstrapPlanR\x0edelegatedPlans\"u\n" +
+	"\x1aApplyBootstrapPlanResponse\x12W\n" +
+	"\x11delegated_results\x18\x01 \x03(\v2*.fencetx.admin.v1.DelegatedBootstrapResultR\x10delegatedResultsB<Z:github.com/galloway-freight/fencetx/internal/admin/adminv1b\x06proto3"
 
 var (
 	file_fencetx_admin_v1_bootstrap_proto_rawDescOnce sync.Once
@@ -454,27 +550,32 @@ func file_fencetx_admin_v1_bootstrap_proto_rawDescGZIP() []byte {
 	return file_fencetx_admin_v1_bootstrap_proto_rawDescData
 }
 
-var file_fencetx_admin_v1_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fencetx_admin_v1_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fencetx_admin_v1_bootstrap_proto_goTypes = []any{
 	(*BootstrapRequest)(nil),           // 0: fencetx.admin.v1.BootstrapRequest
 	(*BootstrapResponse)(nil),          // 1: fencetx.admin.v1.BootstrapResponse
 	(*BootstrapPlan)(nil),              // 2: fencetx.admin.v1.BootstrapPlan
 	(*GetBootstrapReportRequest)(nil),  // 3: fencetx.admin.v1.GetBootstrapReportRequest
 	(*GetBootstrapReportResponse)(nil), // 4: fencetx.admin.v1.GetBootstrapReportResponse
-	(*ApplyBootstrapPlanRequest)(nil),  // 5: fencetx.admin.v1.ApplyBootstrapPlanRequest
-	(*ApplyBootstrapPlanResponse)(nil), // 6: fencetx.admin.v1.ApplyBootstrapPlanResponse
-	(*Target)(nil),                     // 7: fencetx.admin.v1.Target
+	(*DelegatedBootstrapResult)(nil),   // 5: fencetx.admin.v1.DelegatedBootstrapResult
+	(*ApplyBootstrapPlanRequest)(nil),  // 6: fencetx.admin.v1.ApplyBootstrapPlanRequest
+	(*ApplyBootstrapPlanResponse)(nil), // 7: fencetx.admin.v1.ApplyBootstrapPlanResponse
+	(*Target)(nil),                     // 8: fencetx.admin.v1.Target
 }
 var file_fencetx_admin_v1_bootstrap_proto_depIdxs = []int32{
-	7, // 0: fencetx.admin.v1.GetBootstrapReportRequest.target:type_name -> fencetx.admin.v1.Target
+	8, // 0: fencetx.admin.v1.GetBootstrapReportRequest.target:type_name -> fencetx.admin.v1.Target
 	2, // 1: fencetx.admin.v1.GetBootstrapReportResponse.plan:type_name -> fencetx.admin.v1.BootstrapPlan
-	7, // 2: fencetx.admin.v1.ApplyBootstrapPlanRequest.target:type_name -> fencetx.admin.v1.Target
-	2, // 3: fencetx.admin.v1.ApplyBootstrapPlanRequest.plan:type_name -> fencetx.admin.v1.BootstrapPlan
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: fencetx.admin.v1.GetBootstrapReportResponse.delegated_results:type_name -> fencetx.admin.v1.DelegatedBootstrapResult
+	4, // 3: fencetx.admin.v1.DelegatedBootstrapResult.report:type_name -> fencetx.admin.v1.GetBootstrapReportResponse
+	8, // 4: fencetx.admin.v1.ApplyBootstrapPlanRequest.target:type_name -> fencetx.admin.v1.Target
+	2, // 5: fencetx.admin.v1.ApplyBootstrapPlanRequest.plan:type_name -> fencetx.admin.v1.BootstrapPlan
+	2, // 6: fencetx.admin.v1.ApplyBootstrapPlanRequest.delegated_plans:type_name -> fencetx.admin.v1.BootstrapPlan
+	5, // 7: fencetx.admin.v1.ApplyBootstrapPlanResponse.delegated_results:type_name -> fencetx.admin.v1.DelegatedBootstrapResult
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fencetx_admin_v1_bootstrap_proto_init() }
@@ -489,7 +590,7 @@ func file_fencetx_admin_v1_bootstrap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fencetx_admin_v1_bootstrap_proto_rawDesc), len(file_fencetx_admin_v1_bootstrap_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

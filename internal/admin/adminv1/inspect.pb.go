@@ -83,8 +83,8 @@ type Target struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Node      string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// If set, the called node asks these nodes and merges their answers. Only ListTransactions, GetTransaction and
-	// GetLocks read it.
+	// If set, the called node asks these nodes and merges their answers. Only ListTransactions, GetTransaction,
+	// GetLocks, RunRecoveryStep, GetBootstrapReport and ApplyBootstrapPlan read it.
 	DelegatedNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=delegated_node_ids,json=delegatedNodeIds,proto3" json:"delegated_node_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -15,6 +15,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -28,13 +29,12 @@ type Report struct {
 	KnowsAllPeers bool
 }
 
-// Nodes is the command's access to the members.
+// Nodes is the command's access to the members. Its methods ask nodes in any order, and wait for all of them. Their
+// other arguments and results have the indexes of nodes.
 type Nodes interface {
-	FetchReport(node ident.NodeID) (Report, error)
-	// SendPlan calls Process.ApplyPlan at node.
-	SendPlan(node ident.NodeID, plan Plan) error
-	// RunRequests calls request with each index below count, possibly in parallel, and waits for all calls.
-	RunRequests(count int, request func(index int))
+	FetchReports(nodes []ident.NodeID) ([]Report, []error)
+	// SendPlans calls Process.ApplyPlan at each node.
+	SendPlans(nodes []ident.NodeID, plans []Plan) []error
 }
 
 // Progress is the result of Advance.
@@ -87,14 +87,10 @@ type step struct {
 
 // fetchReports asks the first member last, so that its report has the plan of any instance that another report names.
 func (s *step) fetchReports() {
-	s.reports, s.errors = make([]Report, len(s.members)), make([]error, len(s.members))
-	fetchReport := func(index int) { s.reports[index], s.errors[index] = s.nodes.FetchReport(s.members[index].ID) }
-	s.runAtOtherMembers(fetchReport)
-	fetchReport(0)
-}
-
-func (s *step) runAtOtherMembers(request func(index int)) {
-	s.nodes.RunRequests(len(s.members)-1, func(index int) { request(index + 1) })
+	ids := container.ConvertSlice(s.members, func(member topology.Node) ident.NodeID { return member.ID })
+	otherReports, otherErrors := s.nodes.FetchReports(ids[1:])
+	s.reports, s.errors = s.nodes.FetchReports(ids[:1])
+	s.reports, s.errors = append(s.reports, otherReports...), append(s.errors, otherErrors...)
 }
 
 func (s *step) hasMemberWithoutPlan() bool {
@@ -114,7 +110,7 @@ func (s *step) createInstance(id instance.ID) Progress {
 		}
 	}
 	if s.describeErrors() == "" {
-		s.errors[0] = s.nodes.SendPlan(s.members[0].ID, plan)
+		s.errors[0] = s.nodes.SendPlans([]ident.NodeID{s.members[0].ID}, []Plan{plan})[0]
 	}
 	if reason := s.describeErrors(); reason != "" {
 		return Progress{WaitReason: reason}
@@ -136,23 +132,34 @@ func (s *step) checkTopology(report Report) error {
 
 // completePlan takes the plan of the first member. A member whose directory has been replaced since gets none.
 func (s *step) completePlan(pending Plan) Progress {
-	sendPlan := func(index int) {
-		plan := Plan{Instance: pending.Instance, Token: s.reports[index].Token, GroupCount: pending.GroupCount}
-		if id := int(s.members[index].ID); id <= len(pending.PendingProcesses) {
-			plan.Process = pending.PendingProcesses[id-1]
-		}
-		s.errors[index] = s.nodes.SendPlan(s.members[index].ID, plan)
-	}
-	s.runAtOtherMembers(func(index int) {
+	var indexes []int
+	for index := 1; index < len(s.members); index++ {
 		report, id := s.reports[index], int(s.members[index].ID)
 		if id <= len(pending.PendingTokens) && report.Token == pending.PendingTokens[id-1] && report.GroupCount == 0 {
-			sendPlan(index)
+			indexes = append(indexes, index)
 		}
-	})
+	}
+	s.sendPlans(pending, indexes...)
 	if s.describeErrors() == "" {
-		sendPlan(0)
+		s.sendPlans(pending, 0)
 	}
 	return Progress{WaitReason: s.describeErrors(), Instance: pending.Instance, HasAppliedPlan: true}
+}
+
+// sendPlans gives the members with the given indexes their parts of pending.
+func (s *step) sendPlans(pending Plan, indexes ...int) {
+	var ids []ident.NodeID
+	var plans []Plan
+	for _, index := range indexes {
+		id, plan := s.members[index].ID, Plan{Instance: pending.Instance, Token: s.reports[index].Token, GroupCount: pending.GroupCount}
+		if int(id) <= len(pending.PendingProcesses) {
+			plan.Process = pending.PendingProcesses[id-1]
+		}
+		ids, plans = append(ids, id), append(plans, plan)
+	}
+	for offset, err := range s.nodes.SendPlans(ids, plans) {
+		s.errors[indexes[offset]] = err
+	}
 }
 
 // describeErrors names the first member with an error and counts the others. It returns "" if there is none.

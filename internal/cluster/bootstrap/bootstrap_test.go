@@ -40,24 +40,24 @@ func (n *testNodes) beginRequest(node ident.NodeID) error {
 	return nil
 }
 
-func (n *testNodes) FetchReport(node ident.NodeID) (Report, error) {
-	if err := n.beginRequest(node); err != nil {
-		return Report{}, err
+func (n *testNodes) FetchReports(nodes []ident.NodeID) ([]Report, []error) {
+	reports, failures := make([]Report, len(nodes)), make([]error, len(nodes))
+	for index, node := range nodes {
+		if failures[index] = n.beginRequest(node); failures[index] == nil {
+			reports[index] = Report{Plan: ReadPlan(n.lifecycles[node-1].GetState()), KnowsAllPeers: true}
+		}
 	}
-	return Report{Plan: ReadPlan(n.lifecycles[node-1].GetState()), KnowsAllPeers: true}, nil
+	return reports, failures
 }
 
-func (n *testNodes) SendPlan(node ident.NodeID, plan Plan) error {
-	if err := n.beginRequest(node); err != nil {
-		return err
+func (n *testNodes) SendPlans(nodes []ident.NodeID, plans []Plan) []error {
+	failures := make([]error, len(nodes))
+	for index, node := range nodes {
+		if failures[index] = n.beginRequest(node); failures[index] == nil {
+			failures[index] = ApplyPlan(n.lifecycles[node-1], plans[index])
+		}
 	}
-	return ApplyPlan(n.lifecycles[node-1], plan)
-}
-
-func (*testNodes) RunRequests(count int, request func(int)) {
-	for index := range count {
-		request(index)
-	}
+	return failures
 }
 
 func (n *testNodes) requireCreation(t *testing.T) {

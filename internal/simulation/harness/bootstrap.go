@@ -2,6 +2,7 @@ package harness
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
@@ -27,34 +28,39 @@ func (c *Cluster) StartBootstrap(layout *topology.Topology) {
 // AdvanceBootstrap takes one step of the bootstrap command.
 func (c *Cluster) AdvanceBootstrap(layout *topology.Topology) bootstrap.Progress {
 	createdAt := c.GetNode(layout.ListMembers()[0].ID).clock.GetWall().Milliseconds()
-	return bootstrap.Advance(layout, BootstrapNodes{c}, instance.NewID(createdAt, c.tokenRandom.Uint64()))
+	return bootstrap.Advance(layout, BootstrapNodes{Cluster: c}, instance.NewID(createdAt, c.tokenRandom.Uint64()))
 }
 
 // BootstrapNodes implements bootstrap.Nodes. It reaches every running node, without a delay.
-type BootstrapNodes struct{ Cluster *Cluster }
-
-// FetchReport implements bootstrap.Nodes.
-func (b BootstrapNodes) FetchReport(id ident.NodeID) (bootstrap.Report, error) {
-	node := b.Cluster.GetNode(id)
-	if !node.IsRunning() {
-		return bootstrap.Report{}, errNoAnswer
-	}
-	return bootstrap.Report{Plan: node.process.bootstrap.ReadPlan(),
-		TopologyVersion: node.GetEngine().GetTopology().GetVersion(), KnowsAllPeers: node.knowsAllPeers()}, nil
+type BootstrapNodes struct {
+	Cluster *Cluster
+	// LostPlans has the nodes that get no plan.
+	LostPlans []ident.NodeID
 }
 
-// SendPlan implements bootstrap.Nodes.
-func (b BootstrapNodes) SendPlan(id ident.NodeID, plan bootstrap.Plan) error {
-	node := b.Cluster.GetNode(id)
-	if !node.IsRunning() {
-		return errNoAnswer
+// FetchReports implements bootstrap.Nodes.
+func (b BootstrapNodes) FetchReports(ids []ident.NodeID) ([]bootstrap.Report, []error) {
+	reports, failures := make([]bootstrap.Report, len(ids)), make([]error, len(ids))
+	for index, id := range ids {
+		if node := b.Cluster.GetNode(id); node.IsRunning() {
+			reports[index] = bootstrap.Report{Plan: node.process.bootstrap.ReadPlan(),
+				TopologyVersion: node.GetEngine().GetTopology().GetVersion(), KnowsAllPeers: node.knowsAllPeers()}
+		} else {
+			failures[index] = errNoAnswer
+		}
 	}
-	return node.process.bootstrap.ApplyPlan(plan)
+	return reports, failures
 }
 
-// RunRequests implements bootstrap.Nodes.
-func (BootstrapNodes) RunRequests(count int, request func(index int)) {
-	for index := range count {
-		request(index)
+// SendPlans implements bootstrap.Nodes.
+func (b BootstrapNodes) SendPlans(ids []ident.NodeID, plans []bootstrap.Plan) []error {
+	failures := make([]error, len(ids))
+	for index, id := range ids {
+		if node := b.Cluster.GetNode(id); node.IsRunning() && !slices.Contains(b.LostPlans, id) {
+			failures[index] = node.process.bootstrap.ApplyPlan(plans[index])
+		} else {
+			failures[index] = errNoAnswer
+		}
 	}
+	return failures
 }
