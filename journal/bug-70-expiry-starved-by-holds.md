@@ -15,7 +15,9 @@ and readers took the first one again. A `Cancel` or any other retried transactio
 
 **Tests.** `TestExpiryPrecedesLaterReaders` in `freight`, `TestTimerRetryLosesAge` and `TestClaimEndsBeforeCommit`.
 
-## A retry cycle above 5 s: open
+## A retry cycle above 5 s
+
+[A later change](bug-149-slow-retry-starves.md) has fixed most of this.
 
 **Cause.** A claim lasted at most 5 s, so it expired between any two attempts of a slower retrier, such as a timer beyond those 256.
 

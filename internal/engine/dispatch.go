@@ -117,6 +117,16 @@ func (e *Executor) handleMessage(from ident.NodeID, message protocol.Message) {
 		if leader := e.findShardLeader(m.Shard); leader != nil {
 			leader.HandleSkipAnswer(m)
 		}
+	case *protocol.ClaimQuery:
+		if release := e.env.Retries.GetRelease(m.Age); release > e.env.Clock.GetNow() {
+			e.env.Links.Send(from, &protocol.ClaimRenewal{ClaimQuery: *m, Release: release})
+		} else if e.findCoordinatorLeader(m.Coordinator) == nil {
+			e.sendRouteInfo(from, m.Coordinator)
+		}
+	case *protocol.ClaimRenewal:
+		if leader := e.findShardLeader(m.Shard); leader != nil {
+			leader.HandleClaimRenewal(m)
+		}
 	case *protocol.WallClockQuery:
 		e.env.Links.Send(from, &protocol.WallClock{WallClockQuery: *m, Reading: e.env.ReadWallClock()})
 	case *protocol.WallClock:

@@ -96,6 +96,7 @@ func (e *Engine) initFollowerEnvironment(config *Config) {
 		Fail:              e.reportFailure,
 		Indexes:           indexes,
 
+		Retries:       &environment.RetrySet{},
 		CounterCopies: countercopy.NewStore(config.ReplicatedPrefixes, countercopy.MaxBytes),
 	}
 }

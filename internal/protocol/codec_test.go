@@ -91,6 +91,8 @@ func newSampleMessages() []Message {
 		&RevoteQuery{Pair: samplePair, Term: 4, Drain: SplitAttempt{Term: 5, Number: 6}, Sequences: []uint64{7, 8}},
 		&RevoteAck{RevoteQuery{Pair: samplePair, Term: 4, Sequences: []uint64{7}}},
 		&SilentShards{Activity: ActivityID{Transaction: sampleID, Path: "\x01"}, Shards: []ident.GroupID{2, 3}, MayFail: true},
+		&ClaimQuery{Pair: samplePair, Age: 4},
+		&ClaimRenewal{ClaimQuery: ClaimQuery{Pair: samplePair, Age: 4}, Release: 5},
 		&HopBatch{Payload: []byte("payload")},
 	}
 	for _, request := range newSampleRequests() {

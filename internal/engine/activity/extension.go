@@ -23,6 +23,9 @@ func (p *rootPeriod) HandleTimer() {
 	case rootRunning, rootPreparing:
 		// A prepared lock of a long transaction could stay in doubt, where an unprepared one expires.
 		t.flags &^= protocol.CallPrepare
+		if t.isRetry {
+			env.Retries.SetRelease(t.age, t.getMaxRelease())
+		}
 		if t.extendDeadline() {
 			period /= urgentDivisor
 		}

@@ -43,6 +43,8 @@ type Environment struct {
 	Indexes index.Set
 	// CounterCopies is shared by all executors. It is nil unless the application declares replicated counters.
 	CounterCopies *countercopy.Store
+	// Retries is shared by all executors.
+	Retries *RetrySet
 	// UnfinishedRestores has the backup's ID for each shard that the node's plan keeps closed. It never changes.
 	UnfinishedRestores map[ident.GroupID]string
 	// Random is a cryptographic generator. Its output is unpredictable if its seed is.

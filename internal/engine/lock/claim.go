@@ -7,10 +7,15 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
-// A claim outlasts a refusal, or the claimant's lock, by at least claimTimeout and at most maxClaimTimeout.
+// A claim outlasts a refusal, or the claimant's lock, by at least claimTimeout and, unless a running retry renews it, at most maxClaimTimeout.
 const claimTimeout, maxClaimTimeout = time.Second, 5 * time.Second
+
+// In the last claimQueryWindow before a claim expires, a query for a running retry leaves after each claimQueryInterval
+// without an attempt. That is longer than a client's backoff.
+const claimQueryWindow, claimQueryInterval = 2 * time.Second, 500 * time.Millisecond
 
 // maxRangeClaims bounds the claims that an interactive write examines.
 const maxRangeClaims = 256
@@ -22,8 +27,10 @@ type claim struct {
 	record *Record
 	age    clock.Timestamp
 	class  waitClass
-	// expiry is 0 until the next Inspect.
-	expiry clock.Timestamp
+	// coordinator is that of the last refused attempt.
+	coordinator ident.GroupID
+	// expiry is 0 until the next Inspect. No renewal raises it above maxExpiry.
+	expiry, maxExpiry, nextQueryAt clock.Timestamp
 	// isHeld reports that the claimant has the lock. The claim then neither blocks nor expires.
 	isHeld bool
 	// keyRange is that of a refused range read, if rangeLink is linked.
@@ -35,6 +42,8 @@ type claim struct {
 type claimSet struct {
 	byRecord       map[*Record]*claim
 	all, withRange container.List[*claim]
+	// renewals has the release times, by age, that have arrived since the last Inspect.
+	renewals map[clock.Timestamp]clock.Timestamp
 }
 
 // claimRecord follows the refusal of access. It does nothing unless a younger transaction has overtaken it, or it raises a floor.
@@ -60,6 +69,7 @@ func (table *Table) claimRecord(access *Access) {
 			table.removeRangeClaim(c)
 		}
 		c.age, c.class, c.expiry, c.isHeld = age, classifyOperation(&access.Operation), 0, false
+		c.coordinator = access.Transaction.ID.Coordinator
 		// The previous class may have been all that blocked a waiter.
 		table.settleRecord(record.locks)
 	}
@@ -122,14 +132,30 @@ func (c *claim) getTimeout(now clock.Timestamp) time.Duration {
 	return min(max(now.Sub(c.age)/2, claimTimeout), maxClaimTimeout)
 }
 
-func (table *Table) expireClaims(now clock.Timestamp) {
+// RenewClaims lets the claims of age last until release.
+func (table *Table) RenewClaims(age, release clock.Timestamp) {
+	if table.claims.renewals == nil {
+		table.claims.renewals = map[clock.Timestamp]clock.Timestamp{}
+	}
+	table.claims.renewals[age] = release
+}
+
+func (table *Table) expireClaims(now clock.Timestamp, inquirer Inquirer) {
 	for c := range table.claims.all.Iterate() {
 		if c.expiry == 0 || c.isHeld {
-			c.expiry = now.Add(c.getTimeout(now))
-		} else if now >= c.expiry {
+			// A retry that takes far longer than all earlier attempts together may no longer need the record.
+			c.expiry, c.maxExpiry, c.nextQueryAt = now.Add(c.getTimeout(now)), now.Add(2*now.Sub(c.age)), now.Add(claimQueryInterval)
+			continue
+		}
+		c.expiry = max(c.expiry, min(table.claims.renewals[c.age], c.maxExpiry))
+		if now >= c.expiry {
 			table.removeClaim(c)
+		} else if c.expiry < min(c.maxExpiry, now.Add(claimQueryWindow)) && now >= c.nextQueryAt {
+			c.nextQueryAt = now.Add(claimQueryInterval)
+			inquirer.AskForRetry(c.coordinator, c.age)
 		}
 	}
+	table.claims.renewals = nil
 }
 
 func (table *Table) removeRangeClaim(c *claim) {

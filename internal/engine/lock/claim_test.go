@@ -83,10 +83,10 @@ func TestClaimOfRangeReadBlocksOtherNamesUntilItExpires(t *testing.T) {
 func TestClaimExpiresBetweenSlowAttempts(t *testing.T) {
 	f := newFixture(t, 1)
 	read, now := f.refuseWriter(), clock.Timestamp(100*maxClaimTimeout)
-	f.table.expireClaims(now)
-	f.table.expireClaims(now.Add(maxClaimTimeout - 1))
+	f.table.expireClaims(now, &f.inquiries)
+	f.table.expireClaims(now.Add(maxClaimTimeout-1), &f.inquiries)
 	f.requireWaiting(read)
-	f.table.expireClaims(now.Add(maxClaimTimeout))
+	f.table.expireClaims(now.Add(maxClaimTimeout), &f.inquiries)
 	f.requireResult(read, succeeded)
 }
 
@@ -94,16 +94,16 @@ func TestClaimExpiresInEveryLongRetryCycle(t *testing.T) {
 	const cycle = 3 * maxClaimTimeout
 	f, now := newFixture(t, 1), clock.Timestamp(100*maxClaimTimeout)
 	read := f.refuseWriter()
-	f.table.expireClaims(now)
+	f.table.expireClaims(now, &f.inquiries)
 	now = now.Add(cycle)
-	f.table.expireClaims(now)
+	f.table.expireClaims(now, &f.inquiries)
 	f.requireResult(read, succeeded)
 	f.commitTransaction(read.Transaction)
 
 	f.table.SetTime(now)
 	f.refuseWriter()
-	f.table.expireClaims(now)
-	f.table.expireClaims(now.Add(cycle))
+	f.table.expireClaims(now, &f.inquiries)
+	f.table.expireClaims(now.Add(cycle), &f.inquiries)
 	f.table.Advance()
 	var violation error
 	if retry := f.submitOperation(newTransaction(1), "", newPut(5)); retry.Err != nil {

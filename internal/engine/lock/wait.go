@@ -60,6 +60,8 @@ type Inquirer interface {
 	AskAncestor(request *Request, owner ident.Path)
 	// AskToSkip asks the coordinator of owner whether its lock may be skipped. number is for Table.HandleSkipAnswer.
 	AskToSkip(owner protocol.ActivityID, number uint64)
+	// AskForRetry asks whether the node of coordinator runs a retry with age. The answer is for Table.RenewClaims.
+	AskForRetry(coordinator ident.GroupID, age clock.Timestamp)
 }
 
 // Wait queues a request for which Try has just returned false. It fails with a conflict at deadline.
@@ -148,7 +150,7 @@ func (table *Table) Advance() {
 
 // Inspect ends the waits that have reached their deadline and asks about the holders of the others.
 func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
-	table.expireClaims(now)
+	table.expireClaims(now, inquirer)
 	table.abortFloorReaders(now, inquirer)
 	table.repeatSkipQueries(now)
 	table.dropImpliedLocks()

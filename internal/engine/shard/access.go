@@ -103,6 +103,15 @@ func (i *inquirer) AskCoordinator(holder *lock.Transaction, urgency protocol.Urg
 	i.origins[holder.ID.Coordinator].queueQuestion(holder.ID, urgency)
 }
 
+func (i *inquirer) AskForRetry(coordinator ident.GroupID, age clock.Timestamp) {
+	i.env.SendToLeader(coordinator, &protocol.ClaimQuery{Pair: protocol.Pair{Coordinator: coordinator, Shard: i.replica.group}, Age: age})
+}
+
+// HandleClaimRenewal extends the claims of a transaction whose retry is running.
+func (l *Leader) HandleClaimRenewal(renewal *protocol.ClaimRenewal) {
+	l.table.RenewClaims(renewal.Age, renewal.Release)
+}
+
 func (i *inquirer) AskAncestor(request *lock.Request, owner ident.Path) {
 	ancestor := protocol.ActivityID{Transaction: request.Transaction.ID, Path: owner.GetCommonAncestor(request.Path)}
 	for r := range i.transactions.Get(ancestor.Transaction).residents.Iterate() {

@@ -46,3 +46,40 @@ func TestYoungerTimersStarveOlderOne(t *testing.T) {
 		}
 	})
 }
+
+// The younger timer commits only after it has kept its claim for holdTime. Like a pass, the test restarts the others every maxRetryDelay.
+func TestBlockedOlderTimersStarveYoungerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holdTime, timerCount = 15 * time.Second, 2*maxConflictCount + 1
+		getName := func(index int) string { return protocol.NewTimerKey(1, fmt.Sprint(index)).Name }
+		var claimedAt, triedAt time.Time
+		var hasCommitted atomic.Bool
+		s := newService(t, func(request protocol.Request) protocol.Response {
+			if string(request.Arguments) == getName(timerCount-1) {
+				if time.Since(triedAt) > time.Second {
+					claimedAt = time.Now()
+				}
+				if triedAt = time.Now(); triedAt.Sub(claimedAt) >= holdTime {
+					hasCommitted.Store(true)
+					return protocol.Response{}
+				}
+			}
+			return protocol.Response{Err: txerror.New(txerror.Conflict, "the record is locked")}
+		})
+		s.retryPacer.limiter.SetLimit(maxRate)
+		for index := range timerCount {
+			s.failures.setFailure(getName(index), failure{age: clock.Timestamp(1 + index)})
+		}
+		for end := time.Now().Add(2 * time.Minute); !hasCommitted.Load(); time.Sleep(maxRetryDelay) {
+			if time.Now().After(end) {
+				t.Fatalf("the youngest timer has never kept its claim for %s", holdTime)
+			}
+			for index := range timerCount {
+				if err := s.pacer.acquireSlot(s.ctx); err != nil {
+					t.Fatal(err)
+				}
+				go s.fireTimer(getName(index), s.pacer)
+			}
+		}
+	})
+}
