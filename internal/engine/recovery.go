@@ -36,7 +36,7 @@ func (n RecoveryNode) RunStep(step recovery.Step) (recovery.Report, error) {
 			state.Plan = nil
 		}
 		return recovery.Report{Node: n.Config.Self, State: state}, nil
-	case step.Freezes:
+	case step.ShouldFreeze(state):
 		// Unless this process freezes the directory, no replica counts as recovered.
 		if running, err := n.Engine.buildReport(state); err == nil && state.Phase == generation.PhaseActive {
 			if err := n.Config.Lifecycle.Freeze(); err != nil {

@@ -186,6 +186,27 @@ func TestDiscardedNodeRejoinsWithData(t *testing.T) {
 	s.requireCommittedValue(0, x)
 }
 
+// A pauses between the inspection and the freeze of its command, and a recovery at Z gives it up meanwhile.
+func TestResumedCommandFreezesLaterGeneration(t *testing.T) {
+	s := newLossScenario(t)
+	s.commitWriter(x)
+	s.loseXAndY()
+	gateway, hasPaused := s.cluster.GetNode(nodeA), false
+	request := gateway.NewAcceptingRequest(gateway.ListSilentNodes())
+	_, err := recovery.Run(gateway.GetEngine().GetTopology(), request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {
+		if step.Freezes && !hasPaused {
+			hasPaused = true
+			s.partitionNode(nodeA, nodeB, nodeZ, nodeP, nodeQ)
+			s.recoverAt(nodeZ)
+			s.restoreLinks()
+		}
+		return gateway.BroadcastRecoveryStep(nodes, step)
+	})
+	s.requireSetup(hasPaused && err != nil, "the resumed command has not failed")
+	s.runFor(stepTimeout)
+	s.requirePhase(generation.PhaseActive, nodeB, nodeZ, nodeP, nodeQ)
+}
+
 // The command ends when only A has applied the plan. Z has the only copy of x, and hears the generation of A.
 func TestDiscardEmptiesPlannedNode(t *testing.T) {
 	s := newLossScenario(t)

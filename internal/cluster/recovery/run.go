@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,12 +40,20 @@ func (r Request) allowsPlan(plan *Plan) bool {
 type Step struct {
 	// Freezes makes the node freeze its directory and stop its engine before it reports.
 	Freezes bool
+	// Generation, unless zero, is the one that the command has inspected. A node of another ignores Freezes and Reservation.
+	Generation generation.ID `json:",omitzero"`
 	// Reservation is for the frozen directory to store.
 	Reservation generation.Reservation `json:",omitzero"`
 	// OmitsGroups asks only for the Report's Node and State, and with OmitsPlan not for the State's Plan.
 	OmitsGroups, OmitsPlan bool `json:",omitzero"`
 	// Plan, unless nil, is for the node to apply. The Report then has only Node.
 	Plan *Plan `json:",omitempty"`
+}
+
+// ShouldFreeze reports whether s freezes a directory with state. The command's node may have been paused since its
+// inspection, and another recovery may have given it up.
+func (s Step) ShouldFreeze(state generation.State) bool {
+	return s.Freezes && (state.IsEmpty() || !s.Generation.IsValid() || s.Generation == state.Generation)
 }
 
 // Answer is a node's result of a Step.
@@ -173,7 +182,11 @@ func (c *command) startGeneration(reports []Report) (Result, error) {
 		return Result{Plan: preview}, nil
 	}
 	survivors := listNodes(reports)
-	if reports, err = c.runStep(survivors, Step{Freezes: true, Reservation: selectReservation(reports)}); err != nil {
+	freeze := Step{Freezes: true, Reservation: selectReservation(reports)}
+	for _, report := range reports {
+		freeze.Generation = cmp.Or(freeze.Generation, report.State.Generation)
+	}
+	if reports, err = c.runStep(survivors, freeze); err != nil {
 		return Result{}, err
 	}
 	plan, err := ComputePlan(c.layout, reports, c.request)

@@ -56,7 +56,7 @@ func (c *testCluster) runStep(node ident.NodeID, step Step) Answer {
 	if step.Plan != nil {
 		c.reservedCounters[node] = lifecycle.GetState().Reservation.Counter
 		err = step.Plan.ApplyTo(node, lifecycle)
-	} else if step.Freezes {
+	} else if step.ShouldFreeze(lifecycle.GetState()) {
 		err = errors.Join(lifecycle.Freeze(), lifecycle.Reserve(step.Reservation))
 	}
 	report := *c.reports[node]
@@ -246,9 +246,13 @@ func TestRunYieldsToOverlappingCommand(t *testing.T) {
 	c.requireActive(1)
 }
 
-// Node c gets another directory between its report and the plan.
-// The rival has applied its plan to the first node when this command freezes that node again.
+// The rival applies its plan to the first node before this command's freeze arrives, or just after that node has checked it.
 func TestLateFreezeLeavesNodeFrozen(t *testing.T) {
+	t.Run("ignored freeze", func(t *testing.T) { testLateFreeze(t, false, 1) })
+	t.Run("accepted freeze", func(t *testing.T) { testLateFreeze(t, true, 2) })
+}
+
+func testLateFreeze(t *testing.T, isAccepted bool, expectedCounter uint64) {
 	c := newLostVoterCluster(t)
 	request := Request{Lost: nodeList{1}, AllowsApply: true}
 	interruptRival := func(node ident.NodeID, step Step) error {
@@ -264,15 +268,19 @@ func TestLateFreezeLeavesNodeFrozen(t *testing.T) {
 				t.Fatalf("setup: the rival has the error %v, expected an interruption", err)
 			}
 			c.beforeStep = nil
+			if isAccepted {
+				return errors.Join(c.lifecycles[2].Freeze(), c.lifecycles[2].Reserve(step.Reservation))
+			}
 		}
 		return nil
 	}
 	if result, err := c.runCommand(request); err != nil || !result.IsApplied {
 		t.Fatalf("the result is %+v with the error %v, expected an applied plan", result, err)
 	}
-	c.requireActive(2)
+	c.requireActive(expectedCounter)
 }
 
+// Node c gets another directory between its report and the plan.
 func TestRunRefusesReplacedDirectory(t *testing.T) {
 	c := newLostVoterCluster(t)
 	c.beforeStep = func(node ident.NodeID, step Step) error {
