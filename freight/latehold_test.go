@@ -59,6 +59,27 @@ func TestLateHoldWithoutAttemptRejectsBooking(t *testing.T) {
 	})
 }
 
+func TestRepeatedHoldLeavesCounter(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		f := newFixture(t, startCluster(t, fencetxtest.Options{StableLeaders: true}))
+		booking := f.newBooking("", withNewID, withSlots(f.createVoyage(siteB, "V", 1), 1))
+		attempt := freight.HoldAttempt{RunID: "0123456789abcdef", UnknownCount: 1}
+		hold := f.expectStatus(freight.StatusHeld)(f.client.HoldInOrder(f.ctx, booking, attempt))
+		f.expectStatus(freight.StatusCommitted)(f.client.CommitHold(f.ctx, hold.HoldID))
+		f.expectStatus(freight.StatusCancelled)(f.client.Cancel(f.ctx, booking.ID))
+		f.archiveBookings(freight.Horizon{}, 1)
+		page, err := f.cluster.GetClient(0).ReadRange(f.ctx, fencetx.Range{Prefix: "freight.hold/"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var violation error
+		if len(page.Records) > 0 {
+			violation = errors.New("the attempt's counter has outlasted its archived booking")
+		}
+		knownbug.ExpectFailure(t, "repeated-hold-leaves-counter", violation)
+	})
+}
+
 func TestOrderedHoldIsFinal(t *testing.T) { virtualtest.Run(t, testOrderedHoldIsFinal) }
 
 func testOrderedHoldIsFinal(t *testing.T) {

@@ -55,3 +55,6 @@ A late `Cancel` or `Confirm` was checked by reading: a repeat that finds no book
 
 **Tests.** `TestLateHoldRejectsBooking`, with two mutants, and `latehold.test.ts` for holds. `TestLateCopyOfRun`, with the mutant `late-copy-ignores-repeat`, and `TestLateCopyOfRepeat` in `test/library/session`; `TestRepeatOfTransactionWaitsForDecision`;
 and "a late copy of an idempotent run does not follow its repeat" in the TypeScript client.
+
+**No fix exists without an attempt.** A gRPC or JSON client that repeats `Hold` without one sends equal bytes twice. After the hold has been aborted, a late first copy and a deliberate new `Hold` of that ID are the same request in the same state.
+The manual requires the second to hold or to reject for good, so the node must treat the first alike. `TestLateHoldWithoutAttemptRejectsBooking` stays an expected failure, and so does `TestRepeatedHoldLeavesCounter`.

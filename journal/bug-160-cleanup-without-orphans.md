@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestCleanupTargetsAreMetOnlyWithOrphans`.
+
+**Choosing the victim by its holds would not help,** by reading. A node passes on a `Begin` only while it is avoided as slow, and then spreads them over several neighbours. No one coordinator has the 50,000 holds, so the run would still measure nothing.
+Killing all those neighbours would take the quorum of their groups, which is another scenario.
