@@ -16,6 +16,9 @@ func TestInitReportsIssuedKeys(t *testing.T) {
 		{nil, "Created cluster"},
 		{nil, "its keys and tokens are unchanged."},
 		{[]string{"nodes/rotterdam-node-1/server.pem", "nodes/rotterdam-node-1/server-key.pem"}, "and issued new keys for rotterdam-node-1."},
+		// A command that is killed between a key and its certificate leaves only the key.
+		{[]string{"nodes/antwerp-node-1/certificate.pem"}, "and issued new keys for antwerp-node-1."},
+		{[]string{"nodes/hamburg-node-1/server.pem"}, "and issued new keys for hamburg-node-1."},
 		{[]string{"nodes", "ca.pem", "ca-key.pem"}, "and issued a new CA and new keys for every node."},
 	} {
 		for _, path := range step.removedPaths {

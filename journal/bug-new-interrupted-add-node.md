@@ -14,7 +14,7 @@ The repeat of `add-node` or `add-site` writes the files at once if the node at `
 
 ## Twins
 
-Not changed: a command that is killed between a key and its certificate fails at each repeat, until the operator deletes both as its message says.
+A command that was killed between a node's key and its certificate failed at each repeat, until the operator deleted both. The certificate is written last, so its absence alone now makes the command issue both (`TestInitReportsIssuedKeys`). A lone key of the CA is still never replaced.
 
 ## Failed attempts and wrong guesses
 

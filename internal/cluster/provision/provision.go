@@ -2,7 +2,8 @@
 // self-contained directory for each node.
 //
 // Invariant: no function replaces an existing private key, certificate or token, other than a short-lived server
-// certificate, and a directory never changes to a cluster that its nodes' data would refuse. An interrupted call can be repeated.
+// certificate and a node's key without its certificate, and a directory never changes to a cluster that its nodes' data would refuse.
+// An interrupted call can be repeated.
 package provision
 
 import (
@@ -339,7 +340,7 @@ func writeNodeFiles(deploymentDirectory string, topology *config.Topology, id id
 }
 
 func ensureNodeCertificate(authority *certs.Authority, id ident.NodeID, files certs.Files) error {
-	if !isAbsent(files.CertificateFile, files.KeyFile) {
+	if !isAbsent(files.CertificateFile) {
 		_, err := certs.LoadCredentials(files)
 		return addReissueHint(err, files.CertificateFile, files.KeyFile)
 	}
@@ -356,7 +357,7 @@ func ensureServerCertificate(authority *certs.Authority, member config.Member, t
 		return err
 	}
 	hosts, validity := append([]string{host}, topology.ServerNames...), topology.ServerCertificateValidity.Duration
-	if isAbsent(certificateFile, keyFile) || validity != 0 && authority.HasIssued(certificateFile) {
+	if isAbsent(certificateFile) || validity != 0 && authority.HasIssued(certificateFile) {
 		return authority.WriteServerFiles(hosts, validity, certificateFile, keyFile)
 	}
 	return addReissueHint(certs.VerifyServerFiles(hosts, certificateFile, keyFile), certificateFile, keyFile)
