@@ -112,3 +112,23 @@ so these runs cannot tell whether the added frames lengthen the tail on busy hos
 
 On the quiet machine a booking takes 116 ms against a limit of 110. On the 40 machines the last call still has 45 ms of overhead against 23, because it is the slowest of 17 calls on a real network and on busy hosts.
 The tail comes in bursts from leaders whose host withholds processors, sometimes [during a garbage collection](garbage-collection.md#collections-on-busy-hosts). Two such machines were last for 44% of the late bookings.
+
+## Alternating runs on 40 machines
+
+Do the halved intervals lower or raise the p99 of `uneven` at 60,000 a second, and are they worth their CPU and bytes? One machine cannot offer that rate, and has no idle cores near it.
+
+The commit is c821ef6d, with and without the rule. Each run had a new cluster on the same 40 virtual machines of 8 cores, 10 s of warm-up and 45 s of load. The rows are in the order of the runs. Every run verified, none was void, and **all six met the service level**.
+
+| intervals | booking p50 / p99 / p99.9, ms | quote p50 / p99 | cancel p99 | exhausted records: p99; failed | node CPU, ms | bytes between nodes; to disks | steal: median, worst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Halved | 135 / 213 / 429 | 153 / 206 | 272 | 1,074; 1.00% | 0.94 | 7,570; 7,159 | 0.3, 1.8 |
+| Not halved | 141 / 193 / 443 | 163 / 203 | 268 | 927; 0.47% | 0.85 | 7,208; 6,749 | 0.2, 3.7 |
+| Halved | 136 / 190 / 412 | 154 / 194 | 262 | 819; 0.08% | 0.95 | 7,605; 7,147 | 0.3, 2.5 |
+| Not halved | 144 / 229 / 448 | 164 / 217 | 291 | 871; 0.17% | 0.85 | 7,167; 6,712 | 0.2, 3.8 |
+| Halved | 136 / 217 / 429 | 151 / 198 | 269 | 947; 0.63% | 0.93 | 7,493; 7,083 | 0.3, 4.3 |
+| Not halved | 142 / 206 / 477 | 163 / 202 | 274 | 1,078; 0.91% | 0.86 | 7,175; 6,754 | 0.2, 3.5 |
+
+The bookings' p99 includes the repeats. These hosts withheld about half as much as those of the earlier runs, which missed the service level.
+
+**The rule stays.** It gains 7 ms at the median of bookings and 11 ms at that of quotes, in every pair. The p99 of bookings is equal, at a mean of 207 against 209 ms, and that of quotes is 8 ms lower.
+It costs 10% more node CPU, 5% more bytes, and 2.5 points more of a machine in the tunnel, all on machines that are mostly idle. The earlier sign that it lengthens the tail was noise.

@@ -156,7 +156,7 @@ The median quote is slower than the baseline's. We did not examine why.
 ## Whether to keep the halved intervals
 
 They stay. They lowered the median in every comparison, and the p99 in the alternating runs on a quiet machine and in simulated time with pauses. The one run on 40 machines that speaks against them was shorter than its rival.
-They cost 13% more CPU and 6 to 17% more bytes, and only while processors are idle. Alternating runs of equal length on separate machines would settle it.
+They cost 13% more CPU and 6 to 17% more bytes, and only while processors are idle. [Alternating runs on 40 machines](adaptive-batching.md#alternating-runs-on-40-machines) later showed an equal p99.
 
 ## What stands in the way
 

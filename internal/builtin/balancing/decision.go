@@ -14,6 +14,9 @@ const (
 	maxUtilization, maxDiskUse = 0.7, 0.8
 	// minGain is how far the target must stay below the source's present value. The reverse operation then has no gain.
 	minGain = 0.15
+	// A busy machine below saturatedUtilization gives work only to one that is minSpread less busy. Machines under an even
+	// load differ by less, and each operation pauses a shard (journal/bug-placement-changes-under-even-load.md).
+	saturatedUtilization, minSpread = 0.9, 0.5
 	// A replica below minMovedCores does not move for load, and one below minMovedDiskShare not for disk use.
 	minMovedCores, minMovedDiskShare = 0.05, 0.02
 	// A shard is split above minSplitCores, unless one key or affinity has maxHottestShare of its accesses.
@@ -157,10 +160,16 @@ func proposeForDisk(s *selection, source *Node, replica Replica) {
 	}
 }
 
-// proposeToRelieve adds p for a target that would stay minGain below utilization.
-func (s *selection) proposeToRelieve(p proposal, utilization float64) {
-	p.isGain = func(target *Node) bool { return target.predictUtilization(p.added) <= utilization-minGain }
-	s.addProposal(p)
+// proposeToRelieve adds p for a target that would stay minGain below utilization. isExecutorBusy is false if only the load of
+// the source's machine calls for p.
+func (s *selection) proposeToRelieve(p proposal, utilization float64, isExecutorBusy bool) {
+	p.isGain = func(target *Node) bool {
+		isUneven := isExecutorBusy || utilization >= saturatedUtilization || target.getMachineUtilization() <= utilization-minSpread
+		return isUneven && target.predictUtilization(p.added) <= utilization-minGain
+	}
+	if !p.source.HasLoadFallen {
+		s.addProposal(p)
+	}
 }
 
 // proposeForGrowth divides the work of the costliest shard or coordinator.
@@ -175,7 +184,8 @@ func proposeForGrowth(s *selection, source *Node, replica Replica) {
 	}
 	if replica.IsSplittable && cores > minSplitCores && replica.HottestShare < maxHottestShare {
 		s.proposeToRelieve(proposal{kind: KindSplit, source: source, replica: replica, added: whole.scaleBy(0.5), priority: whole.cores,
-			reason: fmt.Sprintf("the shard uses %s of a core on %s", formatPercent(cores), source.Name)}, source.getUtilization(replica))
+			reason: fmt.Sprintf("the shard uses %s of a core on %s", formatPercent(cores), source.Name)},
+			source.getUtilization(replica), replica.LeaderCores > minSplitCores)
 	}
 }
 
@@ -196,7 +206,8 @@ func proposeCoordinator(s *selection, source *Node, replica Replica) {
 	if whole, utilization := source.estimateDemand(replica), utilizationSum/count; utilization > maxUtilization {
 		s.proposeToRelieve(proposal{kind: KindAddCoordinator, source: source, replica: replica,
 			added: whole.scaleBy(count / (count + 1)), priority: whole.cores,
-			reason: fmt.Sprintf("the nodes of the site's coordinators are %s busy", formatPercent(utilization))}, utilization)
+			reason: fmt.Sprintf("the nodes of the site's coordinators are %s busy", formatPercent(utilization))},
+			utilization, source.getExecutorUtilization(replica) > maxUtilization)
 	}
 }
 
@@ -206,7 +217,7 @@ func proposeForLoad(s *selection, source *Node, replica Replica) {
 	if replica.IsMovable && utilization > maxUtilization && added.cores >= minMovedCores {
 		s.proposeToRelieve(proposal{kind: KindMove, source: source, replica: replica, added: added, priority: utilization * added.cores,
 			reason: fmt.Sprintf("%s is %s busy, and the replica uses %s of a core", source.Name, formatPercent(utilization), formatPercent(added.cores))},
-			utilization)
+			utilization, source.getExecutorUtilization(replica) > maxUtilization)
 	}
 }
 

@@ -70,6 +70,12 @@ func TestSelectOperation(t *testing.T) {
 		"recently moved":    {Site{newNode("a", 1, 0.9, applyEdit(newFollower("f", 0.8), func(r *Replica) { r.IsMovable = false })), idle}, ""},
 		"negligible share":  {Site{newNode("a", 1, 1, newShard("s", 0.01)), idle}, ""},
 
+		"ordinary spread":          {Site{newNode("a", 1, 0.78, newShard("s", 0.12)), newNode("b", 2, 0.9)}, ""},
+		"ordinary spread, split":   {Site{newNode("a", 2, 1.6, newShard("s", 0.2)), newNode("b", 2, 0.9)}, ""},
+		"ordinary spread, roots":   {Site{newNode("a", 2, 1.6, newCoordinator("c", 0.4)), newNode("b", 2, 0.7)}, ""},
+		"saturated beside typical": {Site{newNode("a", 1, 0.95, newShard("s", 0.12)), newNode("b", 2, 1.1)}, "move s from a to b"},
+		"hot shard in that spread": {Site{newNode("a", 2, 1.6, newShard("s", 0.5)), newNode("b", 4, 1.4)}, "split s onto b"},
+
 		"full disk":          {Site{newFullNode(300), idle}, "move s from a to b"},
 		"shard fills a disk": {Site{newFullNode(800), idle}, "split s onto b"},
 		"full of other data": {Site{newFullNode(5), idle}, ""},

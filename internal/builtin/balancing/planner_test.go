@@ -136,6 +136,16 @@ func (c *fakeCluster) requireOperations(duration time.Duration, expected ...stri
 
 const firstSplit = "split a/shard-1 onto a2: finished"
 
+// The window's mean still shows the load for some surveys after its end.
+func TestEndedLoadStartsNoOperation(t *testing.T) {
+	c := newFakeCluster(t, map[ident.GroupID]float64{shardID: 1})
+	c.requireOperations(outageDelay - SurveyInterval)
+	c.leaderCores[shardID] = 0.1
+	c.requireOperations(time.Minute)
+	c.leaderCores[shardID] = 1
+	c.requireOperations(30*time.Second, firstSplit)
+}
+
 func TestPlannerWaitsAfterDisturbance(t *testing.T) {
 	editNode := func(edited ident.NodeID, edit func(*Report)) func(*fakeCluster) {
 		return func(c *fakeCluster) {

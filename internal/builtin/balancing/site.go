@@ -13,6 +13,8 @@ const (
 	// maxOverheadRatio bounds the machine's time that is attributed to each second of an executor. The rest of a busier
 	// machine's time belongs to a relay or to other processes, and does not move with a replica.
 	maxOverheadRatio = 2.5
+	// fallenLoadRatio defines Node.HasLoadFallen.
+	fallenLoadRatio = 2.0 / 3
 )
 
 // Site has the answering nodes of one site. Their loads are means over the planner's window.
@@ -28,7 +30,9 @@ type Node struct {
 	Lateness                              time.Duration
 	// IsLate reports that the node was late in a survey of the window, and StaysLate that it was for lateTimeout.
 	IsLate, StaysLate bool
-	Replicas          []Replica
+	// HasLoadFallen reports that the last survey had less than fallenLoadRatio of the window's mean load.
+	HasLoadFallen bool
+	Replicas      []Replica
 }
 
 // Replica is a voter on a Node.
@@ -112,12 +116,17 @@ func (n *Node) predictUtilization(added demand) float64 {
 
 // getUtilization returns that of the machine, or of the executors that replica, which is on the node, uses.
 func (n *Node) getUtilization(replica Replica) float64 {
+	return max(n.getMachineUtilization(), n.getExecutorUtilization(replica))
+}
+
+// getExecutorUtilization returns 0 for a follower.
+func (n *Node) getExecutorUtilization(replica Replica) float64 {
 	if !replica.IsPreferred {
-		return n.getMachineUtilization()
+		return 0
 	}
 	_, cores := n.sumLeaders(replica.Role)
 	// One group uses one executor.
-	return max(n.getMachineUtilization(), cores/float64(n.getExecutorCount(replica.Role)), replica.LeaderCores)
+	return max(cores/float64(n.getExecutorCount(replica.Role)), replica.LeaderCores)
 }
 
 // getDiskShare returns byteCount relative to the node's disk, or 0 if its size is unknown.

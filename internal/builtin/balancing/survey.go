@@ -99,6 +99,7 @@ func (w window) averageNode(layout *topology.Topology, id ident.NodeID) *Node {
 		node.BusyCores += weight * s[id].BusyCores
 		node.IsLate = node.IsLate || s[id].IsLate
 	}
+	node.HasLoadFallen = last.BusyCores < fallenLoadRatio*node.BusyCores
 	for _, reported := range last.Replicas {
 		group := layout.GetGroup(reported.Group)
 		if group == nil || !group.Descriptor.HasVoter(id) {

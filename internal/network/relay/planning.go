@@ -180,7 +180,9 @@ func (r *Router) observeNode(id ident.NodeID, now time.Duration) siteplan.Observ
 		o.IsSilent = true
 		return o
 	}
-	o.Delay, o.IsAvoided = n.getDelay(now), r.isRelayAvoided(id)
+	o.Delay = n.getDelay(now)
+	o.IsAvoided = r.lacksPathsToMostSites(id, (*pathState).isFast)
+	o.IsCutOff = r.lacksPathsToMostSites(id, func(path *pathState) bool { return !path.isSilent() })
 	o.IsSilent = o.Delay >= silentDelay
 	if n.load.isMeasured && now-n.load.receivedAt <= maxLoadAge {
 		o.CoreCount, o.IdleCores = n.load.last.CoreCount, n.load.idleCores
@@ -188,16 +190,16 @@ func (r *Router) observeNode(id ident.NodeID, now time.Duration) siteplan.Observ
 	return o
 }
 
-// isRelayAvoided reports that most of the reachable sites with a path through egress have no fast one through it. The
-// failure of a relay elsewhere concerns only one site.
-func (r *Router) isRelayAvoided(egress ident.NodeID) bool {
+// lacksPathsToMostSites reports that most of the reachable sites with a path through egress have no such path with isUsable.
+// The failure of a relay elsewhere concerns only one site.
+func (r *Router) lacksPathsToMostSites(egress ident.NodeID, isUsable func(*pathState) bool) bool {
 	siteCount, avoidingCount := 0, 0
 	for _, s := range r.selectors {
 		if s == nil || s.silentSince != 0 || !slices.ContainsFunc(s.getRegularPaths(), func(path pathState) bool { return path.Egress == egress }) {
 			continue
 		}
 		siteCount++
-		if !slices.ContainsFunc(s.getRegularPaths(), func(path pathState) bool { return path.Egress == egress && path.isFast() }) {
+		if !slices.ContainsFunc(s.getRegularPaths(), func(path pathState) bool { return path.Egress == egress && isUsable(&path) }) {
 			avoidingCount++
 		}
 	}

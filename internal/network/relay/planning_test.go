@@ -190,3 +190,24 @@ func TestAvoidedRelayIsNotReplacedBySmallerMachine(t *testing.T) {
 	n.requireDelivery(t, sourceID, remoteID, 20*time.Second)
 	n.requireRelays(t, firstRelays...)
 }
+
+// On virtual machines each relay is slow now and then. Its successor would be too, and must first open its connections.
+func TestSlowRelayIsReplacedOnlyIfItStaysSlow(t *testing.T) {
+	n := newPlannedNetwork(t)
+	n.idleCores[11] = 0.8
+	runWithSlowRelay := func(relay ident.NodeID, duration time.Duration) {
+		n.isHeld = func(p packet) bool {
+			return p.from == relay && p.to > plannedSiteSize && n.now%(100*time.Millisecond) != 0
+		}
+		n.runFor(duration)
+		n.isHeld = isolateNodes()
+	}
+	for range 2 {
+		for _, relay := range firstRelays {
+			runWithSlowRelay(relay, 8*time.Second)
+		}
+	}
+	n.requireRelays(t, firstRelays...)
+	runWithSlowRelay(7, 40*time.Second)
+	n.requireRelays(t, 11, 8, 9)
+}

@@ -12,9 +12,12 @@ import (
 const (
 	// PlanInterval separates the calls of Planner.Advance.
 	PlanInterval = 250 * time.Millisecond
-	// A relay is replaced once paths have avoided it for avoidanceTimeout more than they have used it. Each further planner
+	// A relay is replaced once its paths have been silent for outageTimeout more than they have worked. Each further planner
 	// of a site waits for takeoverDelay longer, so it acts only if the earlier ones cannot.
-	avoidanceTimeout, takeoverDelay = 2 * time.Second, 3 * time.Second
+	outageTimeout, takeoverDelay = 2 * time.Second, 3 * time.Second
+	// avoidanceTimeout is outageTimeout for paths that are only slow. The sources have left those by themselves, and any
+	// loaded machine is slow for some seconds (journal/bug-placement-changes-under-even-load.md).
+	avoidanceTimeout = 20 * time.Second
 	// A survey probes every machine of the site for at least surveyDuration. The first planner repeats it every surveyInterval.
 	surveyDuration, surveyInterval = 1500 * time.Millisecond, 30 * time.Second
 	// changeInterval separates a site's changes, because each opens new connections. A silent relay does not wait for it.
@@ -35,8 +38,8 @@ type Observation struct {
 	// IsSilent reports that the node does not answer probes, or has withdrawn. Otherwise Delay is their round trip.
 	IsSilent bool
 	Delay    time.Duration
-	// IsAvoided reports a relay that the paths to most sites avoid.
-	IsAvoided bool
+	// IsAvoided reports a relay that the paths to most sites avoid, and IsCutOff that those paths are silent.
+	IsAvoided, IsCutOff bool
 	// CoreCount is that of the node's machine, or 0 if its load is unknown. IdleCores is the recent mean of its idle ones.
 	CoreCount int
 	IdleCores float64
@@ -69,12 +72,14 @@ func compareCandidates(left, right Observation) int {
 	return cmp.Compare(getScore(right), getScore(left))
 }
 
+// faultTime has the times for which a relay was out of service and was avoided, each less the time for which it was not.
+type faultTime struct{ outage, avoidance time.Duration }
+
 // Planner revises the relays of its node's site (journal/relay-planning.md). Its times are local.
 type Planner struct {
 	// rank is the node's index among the site's planners.
-	rank int
-	// avoidedTimes has, for each relay, the time for which it was avoided less that for which it was not.
-	avoidedTimes map[ident.NodeID]time.Duration
+	rank       int
+	faultTimes map[ident.NodeID]faultTime
 	// hasAnswered has the relays that were not silent at some time since startedAt.
 	hasAnswered   map[ident.NodeID]bool
 	startedAt     time.Duration
@@ -89,7 +94,7 @@ type Planner struct {
 
 // NewPlanner returns the planner of the given rank, from 0.
 func NewPlanner(rank int, now time.Duration) *Planner {
-	return &Planner{rank: rank, avoidedTimes: map[ident.NodeID]time.Duration{}, excludedUntil: map[ident.NodeID]time.Duration{},
+	return &Planner{rank: rank, faultTimes: map[ident.NodeID]faultTime{}, excludedUntil: map[ident.NodeID]time.Duration{},
 		hasAnswered: map[ident.NodeID]bool{}, startedAt: now}
 }
 
@@ -133,7 +138,7 @@ func (p *Planner) recordRelays(now time.Duration, relays []Observation) (isTroub
 	if !slices.EqualFunc(p.relays, relays, func(id ident.NodeID, o Observation) bool { return id == o.Node }) {
 		p.relays, p.changedAt, p.strainedTime = p.relays[:0], now, 0
 		p.nextSurveyAt = now + changeInterval
-		maps.DeleteFunc(p.avoidedTimes, func(id ident.NodeID, _ time.Duration) bool {
+		maps.DeleteFunc(p.faultTimes, func(id ident.NodeID, _ faultTime) bool {
 			return !slices.ContainsFunc(relays, func(o Observation) bool { return o.Node == id })
 		})
 		for _, o := range relays {
@@ -143,15 +148,23 @@ func (p *Planner) recordRelays(now time.Duration, relays []Observation) (isTroub
 	strainedCount := 0
 	for _, o := range relays {
 		p.hasAnswered[o.Node] = p.hasAnswered[o.Node] || !o.IsSilent
-		isAvoided := (o.IsSilent || o.IsAvoided) && (p.hasAnswered[o.Node] || now-p.startedAt >= startTimeout)
-		p.avoidedTimes[o.Node] = p.accumulateTime(p.avoidedTimes[o.Node], isAvoided, avoidanceTimeout)
-		isTroubled = isTroubled || p.avoidedTimes[o.Node] >= p.extendTimeout(avoidanceTimeout)-surveyDuration
+		if times := p.faultTimes[o.Node]; p.hasAnswered[o.Node] || now-p.startedAt >= startTimeout {
+			p.faultTimes[o.Node] = faultTime{outage: p.accumulateTime(times.outage, o.IsSilent || o.IsCutOff, outageTimeout),
+				avoidance: p.accumulateTime(times.avoidance, o.IsSilent || o.IsAvoided, avoidanceTimeout)}
+		}
+		isTroubled = isTroubled || p.getRemainingTime(o.Node) <= surveyDuration
 		if o.isStrained() {
 			strainedCount++
 		}
 	}
 	p.strainedTime = p.accumulateTime(p.strainedTime, 2*strainedCount > len(relays) && len(relays) < MaxRelaysPerSite, growthDelay)
 	return isTroubled || p.strainedTime >= p.extendTimeout(growthDelay)-surveyDuration
+}
+
+// getRemainingTime returns the least time after which relay is replaced.
+func (p *Planner) getRemainingTime(relay ident.NodeID) time.Duration {
+	times := p.faultTimes[relay]
+	return min(p.extendTimeout(outageTimeout)-times.outage, p.extendTimeout(avoidanceTimeout)-times.avoidance)
 }
 
 func (p *Planner) extendTimeout(timeout time.Duration) time.Duration {
@@ -168,7 +181,7 @@ func (p *Planner) accumulateTime(total time.Duration, isRising bool, timeout tim
 
 // selectChange returns the index that candidate takes among the relays. reason is empty without a change.
 func (p *Planner) selectChange(now time.Duration, relays, candidates []Observation) (index int, candidate ident.NodeID, reason string) {
-	isExpired := func(o Observation) bool { return p.avoidedTimes[o.Node] >= p.extendTimeout(avoidanceTimeout) }
+	isExpired := func(o Observation) bool { return p.getRemainingTime(o.Node) == 0 }
 	spareIndex := slices.IndexFunc(candidates, Observation.hasSpareCapacity)
 	if index = slices.IndexFunc(relays, func(o Observation) bool { return o.IsSilent && isExpired(o) }); index >= 0 && len(candidates) > 0 {
 		return index, candidates[max(spareIndex, 0)].Node, "a relay is silent"
