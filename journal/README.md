@@ -230,6 +230,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Relayed streams ignored the real round trip](bug-131-relayed-streams-ignore-the-round-trip.md)
 - [A late node overloaded its follower, and a catch-up froze its lateness](bug-132-late-node-overloads-follower.md)
 - [One connection without a token caused elections](bug-133-anonymous-readiness-stalls-engine.md)
+- [B133: a viewer caused elections, and callers got rights and reserves of others](bug-133-viewer-and-foreign-rights.md)
 - [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
 - [B136: a slow or looping index function stops every node](bug-136-index-function-stalls-node.md)

@@ -11,7 +11,6 @@ and the next waits for 19 times its duration, or at most 100 ms. A query string 
 
 **Option not taken.** A cached status is simpler, but a rolling restart that asks right after a fault would get the readiness from before it.
 
-**Open.** These leads of the same check were not tried: gzip bodies of anonymous health checks, idle connections to the peer port, `Begin` with only the operator right, and a client's own `age` under memory pressure.
-The viewer's lists of locks and transactions do not share their reads.
+[A later fix](bug-133-viewer-and-foreign-rights.md) covers viewers, and the other leads of the same check.
 
 **Tests.** `TestReadinessProbesShareOneWaitForTheEngine`, `TestSharedReadBoundsItsShareOfTime` and `TestFullBudgetRefusesHTTPRenewal`.

@@ -65,6 +65,8 @@ const (
 	callHasDelay
 	// callHasPrincipal exists only in the encoding.
 	callHasPrincipal
+	// CallClientAge marks a call of an interactive transaction whose Age is from its client, and not the time of its Begin.
+	CallClientAge
 )
 
 // Call starts a child activity at a shard's leader.

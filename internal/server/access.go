@@ -137,6 +137,10 @@ func (s *Server) authorizeRequests(mux *http.ServeMux, application http.Handler)
 			refuseRequest(writer, request, err)
 			return
 		}
+		limited.IsRenewal = isRenewal(caller, request)
+		if isObservation(pattern, request) {
+			limited.Next = queueObservations(caller, limited.Next)
+		}
 		if isAudited {
 			limited.Next = s.auditRequests(limited.Next)
 		}

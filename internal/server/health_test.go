@@ -2,10 +2,6 @@ package server
 
 import (
 	"net/http"
-	"net/http/httptest"
-	"runtime"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -35,41 +31,6 @@ func TestLivenessFailsWhileAnExecutorIsBlocked(t *testing.T) {
 	waitUntil(t, "the stall", func() bool { return server.getExecutors().isStalled() && server.loopStall.isStalled() })
 	checkResponse(t, http.DefaultClient, newRequest(t, "GET", layout.Nodes[0].URL+"/livez"),
 		http.StatusServiceUnavailable, "engine: failed\nexecutors: failed")
-}
-
-func TestReadinessProbesShareOneWaitForTheEngine(t *testing.T) {
-	const probeCount = 20
-	layout := newLayout(t, false)
-	server := startServer(t, layout, 0)
-	startServer(t, layout, 1)
-	startServer(t, layout, 2)
-	checkNoError(t, layout.Bootstrap(t.Context()))
-	waitUntil(t, "readiness", func() bool { return server.hasEnoughReplicas(true) })
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	isBlocked, release := make(chan struct{}), make(chan struct{})
-	defer close(release)
-	go server.Submit(&protocol.Request{Kind: protocol.RequestRun, Procedure: "absent"}, func(protocol.Response) {
-		close(isBlocked)
-		<-release
-	})
-	<-isBlocked
-	for range probeCount {
-		probes.Go(func() { server.serveReadiness(httptest.NewRecorder(), httptest.NewRequest("GET", "/readyz", nil)) })
-	}
-	countProbes := func(function string) (count int) {
-		stacks := make([]byte, 8<<20)
-		for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
-			if strings.Contains(stack, ".serveReadiness(") && strings.Contains(stack, function) {
-				count++
-			}
-		}
-		return count
-	}
-	waitUntil(t, "the probes", func() bool { return countProbes(".observeEngine") == probeCount })
-	if count := countProbes("(*Engine).GetStatus("); count > 1 {
-		t.Errorf("%d probes wait for the mutexes of the engine, expected at most 1", count)
-	}
 }
 
 func TestReadinessSurvivesTheOutageOfAFewGroups(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine"
+	"github.com/galloway-freight/fencetx/internal/engine/inspection"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/keyspace"
@@ -82,18 +83,22 @@ func (a adminService) ListTransactions(ctx context.Context, request *connect.Req
 			return admin.GatherTransactions(ctx, peers, query)
 		})
 	}
-	// One element more than the limit shows whether the answer is truncated.
-	var transactions []*adminv1.Transaction
-	if !query.OrphansOnly {
-		transactions = container.ConvertSlice(s.getEngine().ListRoots(limit+1), s.convertRoot)
-	}
 	isOrphaned := map[ident.TransactionID]bool{}
 	for _, term := range query.OrphanedTerms {
 		isOrphaned[ident.TransactionID{Coordinator: ident.GroupID(term.CoordinatorId), Term: term.Term}] = true
 	}
-	orphans := s.getEngine().ListOrphans(func(coordinator ident.GroupID, term uint32) bool {
-		return isOrphaned[ident.TransactionID{Coordinator: coordinator, Term: term}]
-	}, limit+1)
+	var roots []inspection.Root
+	var orphans []inspection.Holder
+	s.inspections.RunRead(func() {
+		// One element more than the limit shows whether the answer is truncated.
+		if !query.OrphansOnly {
+			roots = s.getEngine().ListRoots(limit + 1)
+		}
+		orphans = s.getEngine().ListOrphans(func(coordinator ident.GroupID, term uint32) bool {
+			return isOrphaned[ident.TransactionID{Coordinator: coordinator, Term: term}]
+		}, limit+1)
+	})
+	transactions := container.ConvertSlice(roots, s.convertRoot)
 	response := &adminv1.ListTransactionsResponse{Coverage: &adminv1.Coverage{IsTruncated: len(orphans) > limit}}
 	admin.MergeTransactions(response, append(transactions, container.ConvertSlice(orphans, s.convertOrphan)...), limit)
 	return connect.NewResponse(response), nil
@@ -110,7 +115,8 @@ func (a adminService) GetTransaction(ctx context.Context, request *connect.Reque
 			return admin.GatherTransaction(ctx, peers, id)
 		})
 	}
-	part := s.getEngine().DescribeTransaction(id, admin.MaxTreeElements)
+	var part inspection.Transaction
+	s.inspections.RunRead(func() { part = s.getEngine().DescribeTransaction(id, admin.MaxTreeElements) })
 	response := &adminv1.GetTransactionResponse{Activities: container.ConvertSlice(part.Activities, s.convertActivity), Holders: container.ConvertSlice(part.Holders, s.convertHolder),
 		Locks: container.ConvertSlice(part.Locks, s.convertLock), Coverage: &adminv1.Coverage{IsTruncated: part.IsTruncated}}
 	if part.Root != nil {
@@ -138,20 +144,24 @@ func (a adminService) GetLocks(ctx context.Context, request *connect.Request[adm
 			return admin.GatherLocks(ctx, peers, request.Msg, shards)
 		})
 	}
-	response := &adminv1.GetLocksResponse{Coverage: &adminv1.Coverage{}}
-	for _, shard := range shards {
-		group := s.GetTopology().GetGroup(shard)
-		if !slices.Contains(group.Replicas, s.config.ID) {
-			continue
+	var records []inspection.Record
+	var ledShards []ident.GroupID
+	s.inspections.RunRead(func() {
+		for _, shard := range shards {
+			if !slices.Contains(s.GetTopology().GetGroup(shard).Replicas, s.config.ID) {
+				continue
+			}
+			found, isLeader := s.getEngine().FindLockedRecords(ctx, engine.RecordQuery{Shard: shard, Key: key, IsPrefix: request.Msg.IsPrefix,
+				RecordLimit: max(admin.MaxRecords-len(records), 0) + 1, LockLimit: admin.MaxRecordLocks})
+			if isLeader {
+				ledShards, records = append(ledShards, shard), append(records, found...)
+			}
 		}
-		records, isLeader := s.getEngine().FindLockedRecords(ctx, engine.RecordQuery{Shard: shard, Key: key, IsPrefix: request.Msg.IsPrefix,
-			RecordLimit: max(admin.MaxRecords-len(response.Records), 0) + 1, LockLimit: admin.MaxRecordLocks})
-		if isLeader {
-			response.Shards, response.Records = append(response.Shards, group.Name), append(response.Records, container.ConvertSlice(records, s.convertRecord)...)
-		}
-		if isLeader && len(records) == 0 && !request.Msg.IsPrefix {
-			response.CommittedValue = s.readCommittedValue(ctx, shard, key)
-		}
+	})
+	response := &adminv1.GetLocksResponse{Coverage: &adminv1.Coverage{},
+		Shards: container.ConvertSlice(ledShards, s.getGroupName), Records: container.ConvertSlice(records, s.convertRecord)}
+	if len(ledShards) > 0 && len(records) == 0 && !request.Msg.IsPrefix {
+		response.CommittedValue = s.readCommittedValue(ctx, ledShards[0], key)
 	}
 	if len(response.Records) > admin.MaxRecords {
 		response.Records, response.Coverage.IsTruncated = response.Records[:admin.MaxRecords], true

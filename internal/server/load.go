@@ -48,7 +48,7 @@ func (a adminService) GetLoad(context.Context, *connect.Request[adminv1.GetLoadR
 }
 
 func (s *Server) visitStages(visit func(name string, procedure *stage.Procedure)) {
-	s.getEngine().VisitStages(visit)
+	s.inspections.RunRead(func() { s.getEngine().VisitStages(visit) })
 }
 
 func (u *utilization) describeLoad(name string) *adminv1.ExecutorLoad {

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"compress/gzip"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -32,13 +34,30 @@ func (s *Server) mountServiceDescriptions(mux *http.ServeMux, application http.H
 		names = append(names, listServices(applicationMux)...)
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	sizeLimit := connect.WithReadMaxBytes(maxServiceQueryBytes)
+	sizeLimit := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxServiceQueryBytes), connect.WithCompression("gzip",
+		func() connect.Decompressor { return new(queryDecompressor) }, func() connect.Compressor { return gzip.NewWriter(io.Discard) }))
 	_, healthHandler := grpchealth.NewHandler(healthChecker{s, names}, sizeLimit, connect.WithCompressMinBytes(maxServiceQueryBytes))
 	mux.Handle(directgrpc.ReportTruncation(healthCheckPattern, healthHandler))
 	reflector := grpcreflect.NewStaticReflector(names...)
 	mux.Handle(directgrpc.ReportTruncation(grpcreflect.NewHandlerV1(reflector, sizeLimit)))
 	mux.Handle(directgrpc.ReportTruncation(grpcreflect.NewHandlerV1Alpha(reflector, sizeLimit)))
 }
+
+// queryDecompressor ends a message one byte above maxServiceQueryBytes. Connect would decompress all of a larger one to
+// report its size, which is up to 8 MB for a request without a token.
+type queryDecompressor struct {
+	io.LimitedReader
+	source gzip.Reader
+}
+
+// Reset implements connect.Decompressor.
+func (d *queryDecompressor) Reset(compressed io.Reader) error {
+	d.R, d.N = &d.source, maxServiceQueryBytes+1
+	return d.source.Reset(compressed)
+}
+
+// Close implements connect.Decompressor.
+func (d *queryDecompressor) Close() error { return d.source.Close() }
 
 // listServices returns the protobuf services in this binary that have a route in mux. A ServeMux cannot
 // list its routes, and asking it spares an application a second list of its services.

@@ -122,9 +122,12 @@ type Server struct {
 	drainOnce       sync.Once
 	statusReads     limit.SharedRead[engine.Status]
 	nodeStatusReads limit.SharedRead[*adminv1.NodeStatus]
-	hasBeenReady    atomic.Bool
-	isDraining      atomic.Bool
-	isStopping      atomic.Bool
+	directoryReads  limit.SharedRead[*adminv1.DirectoryStatus]
+	// inspections has the reads of the engine that depend on their request.
+	inspections  limit.ReadPacer
+	hasBeenReady atomic.Bool
+	isDraining   atomic.Bool
+	isStopping   atomic.Bool
 	// closers release the node's resources, in reverse order.
 	closers []func() error
 	// stopped is closed once the resources are released; err is then final.

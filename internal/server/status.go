@@ -23,7 +23,7 @@ import (
 func (s *Server) GetClusterStatus(ctx context.Context) *adminv1.ClusterStatus {
 	status := admin.GatherClusterStatus(ctx, s.getPeers())
 	// A removed node is not among the members that it asks.
-	admin.AddDirectoryProblems(status, s.getDirectoryStatus())
+	admin.AddDirectoryProblems(status, s.directoryReads.Read(s.getDirectoryStatus))
 	return status
 }
 

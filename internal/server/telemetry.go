@@ -65,7 +65,7 @@ func (s *Server) startMonitoring() {
 }
 
 func (s *Server) getProcessMetrics() telemetry.ProcessStatus {
-	directory := s.getDirectoryStatus()
+	directory := s.directoryReads.Read(s.getDirectoryStatus)
 	return telemetry.ProcessStatus{
 		DataDirectory: s.config.DataDirectory, NodeCount: len(s.GetTopology().ListMembers()),
 		Certificates: s.certificates.ListExpiries(), DroppedLogCount: s.logWriter.GetDroppedCount(),

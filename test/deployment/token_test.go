@@ -3,6 +3,7 @@ package deployment_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 	"github.com/galloway-freight/fencetx/test/processtest"
 )
@@ -107,6 +109,7 @@ func TestTokenHasOnlyItsPermissions(t *testing.T) {
 	d := startDeployment(t, "enable-fault-injection = true\n"+stableLeaderTuning, 0)
 	for name, check := range map[string]func(*deployment){
 		"PartnerIsConfined": checkPartner, "ListOfMethods": checkAllowList, "RateLimit": checkRateLimit, "ViewerAndBackup": checkLesserRights,
+		"ObservationsAreBounded": checkObservationLimit,
 	} {
 		t.Run(name, func(t *testing.T) { check(&deployment{t: t, directory: d.directory, nodes: d.nodes}) })
 	}
@@ -176,6 +179,44 @@ func checkRateLimit(d *deployment) {
 	}
 }
 
+func checkObservationLimit(d *deployment) {
+	const requestCount = auth.MaxRunningObservations + auth.MaxWaitingObservations + 1
+	d.issueClusterToken("monitor", "--rights", "viewer")
+	client, url := d.newHTTPClient("monitor"), d.getURL(0)+adminPath+"GetNodeStatus"
+	checkResponse(d.t, http.StatusOK, client, url, "{}")
+	statuses, ctx := make(chan int, requestCount), processtest.NewWaitContext(d.t)
+	var writers []*io.PipeWriter
+	for range requestCount {
+		// A request runs until its body ends.
+		body, writer := io.Pipe()
+		writers = append(writers, writer)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+		processtest.RequireNoError(d.t, err)
+		// A server would read the rest of the body before it answers on a connection that stays open.
+		request.Close = true
+		request.Header.Set("Content-Type", "application/proto")
+		go func() {
+			status := 0
+			if response, err := client.Do(request); err == nil && response.Body.Close() == nil {
+				status = response.StatusCode
+			}
+			statuses <- status
+		}()
+	}
+	if status := <-statuses; status != http.StatusTooManyRequests {
+		d.t.Errorf("the first of %d pending requests has the status %d, expected %d", requestCount, status, http.StatusTooManyRequests)
+	}
+	checkResponse(d.t, http.StatusOK, d.newHTTPClient("operator"), url, "{}")
+	for _, writer := range writers {
+		processtest.RequireNoError(d.t, writer.Close())
+	}
+	for range requestCount - 1 {
+		if status := <-statuses; status != http.StatusOK {
+			d.t.Fatalf("a request within the limit has the status %d", status)
+		}
+	}
+}
+
 func checkLesserRights(d *deployment) {
 	d.issueClusterToken("viewer", "--rights", "viewer")
 	d.issueClusterToken("backup", "--rights", "backup")
@@ -191,6 +232,14 @@ func checkLesserRights(d *deployment) {
 		{accessPath + "CopyAuditEntries", "{}", ""},
 		{transactionPath + "ReadRange", `{"prefix": "k/"}`, "operator"},
 		{freightPath + "Quote", "{}", ""},
+		{transactionPath + "Begin", "{}", ""},
+		{transactionPath + "Renew", "{}", ""},
+		// An application's catch-all handler would receive these.
+		{"/application/dashboard.json", "{}", ""},
+		{"/application%2Fdashboard.json", "", ""},
+		{"/fencetx/exchange", "{}", ""},
+		{"/fencetx%2Fexchange", "", ""},
+		{"/fencetx.v1.TransactionService%2Forders", "", ""},
 	} {
 		for _, name := range []string{"viewer", "backup", "operator"} {
 			expected := http.StatusForbidden

@@ -18,7 +18,7 @@ import (
 
 // inheritedFlags pass from an activity to its calls.
 const inheritedFlags = protocol.CallPrepare | protocol.CallInteractive | protocol.CallSnapshot | protocol.CallTracked | protocol.CallSampled |
-	protocol.CallFresh | protocol.CallSerial
+	protocol.CallFresh | protocol.CallSerial | protocol.CallClientAge
 
 // call is the part of a Child that only a remote call uses.
 type call struct {

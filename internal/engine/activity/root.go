@@ -104,6 +104,9 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 		if r.serialPlans.Get(age).deadlockCount > 0 {
 			flags |= protocol.CallSerial
 		}
+		if flags&protocol.CallInteractive != 0 {
+			flags |= protocol.CallClientAge
+		}
 	}
 	t := r.newRoot(age, timeout, flags)
 	t.isRetry = request.Age > 0

@@ -78,7 +78,7 @@ func (table *Table) SetMemoryPressure(pressure protocol.MemoryPressure, now cloc
 // isExemptFromPressure reports whether MemoryHigh admits the first lock of t, which writes valueBytes.
 // A large write relies on the memory check of its Begin, which a later large write outdates.
 func (table *Table) isExemptFromPressure(t *Transaction, valueBytes int) bool {
-	return table.MemoryPressure == protocol.MemoryHigh && t.Age <= table.maxExemptAge &&
+	return table.MemoryPressure == protocol.MemoryHigh && !t.HasClientAge && t.Age <= table.maxExemptAge &&
 		(valueBytes <= maxSmallBytes || table.changedBytes < table.maxExemptBytes && t.Age.Add(pressureGracePeriod) >= table.largeWriteAt)
 }
 

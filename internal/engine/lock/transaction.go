@@ -27,6 +27,8 @@ type Transaction struct {
 	IsInteractive                       bool
 	isPrepared, isInDoubt, hasNewGrants bool
 	isCountedAsHolder, isCountedInDoubt bool
+	// HasClientAge reports that the transaction may have begun long after Age.
+	HasClientAge bool
 	// keepsObservations reports that the activities of an in-doubt transaction may still run.
 	keepsObservations bool
 	// urgency is that with which a waiter last asked about the transaction, at questionedAt.

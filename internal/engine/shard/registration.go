@@ -85,6 +85,7 @@ func (l *Leader) joinTransaction(call *protocol.Call) *transaction {
 	t := l.getTransaction(call.Activity.Transaction, call.Release)
 	if !t.HasLocks() && t.residents.GetLength() == 0 {
 		t.Age, t.IsInteractive = call.Age, call.Flags&protocol.CallInteractive != 0
+		t.HasClientAge = call.Flags&protocol.CallClientAge != 0
 	}
 	t.CalledAt = call.Age.Add(call.Delay)
 	return t

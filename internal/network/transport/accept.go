@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,9 +12,9 @@ import (
 )
 
 func (t *Transport) acceptConnections() {
-	semaphore := make(chan struct{}, resource.GetDescriptorLimit().GetHandshakes())
+	slots := &handshakeSlots{semaphore: make(chan struct{}, resource.GetDescriptorLimit().GetHandshakes())}
 	for {
-		semaphore <- struct{}{}
+		slots.acquireSlot()
 		netConn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -24,17 +23,19 @@ func (t *Transport) acceptConnections() {
 			// The usual cause is the descriptor limit, which ends when other connections close.
 			t.logger.logEvent(slog.LevelWarn, "peer accept failed", nil, err)
 			sleepWithContext(t.ctx, maxBackoff)
-			<-semaphore
+			slots.releaseSlot()
 			continue
 		}
 		if isAbandoned(netConn) {
 			_ = netConn.Close() // The peer has closed its end.
-			<-semaphore
+			slots.releaseSlot()
 			continue
 		}
+		handshake := slots.trackConnection(netConn)
 		t.goroutines.Go(func() {
-			defer func() { <-semaphore }()
-			if err := t.runHandshake(t.ctx, netConn, tls.Server, t.answerHello); err != nil {
+			defer slots.releaseSlot()
+			defer handshake.markAnswered()
+			if err := t.runHandshake(t.ctx, netConn, handshake.newSession, t.answerHello); err != nil {
 				t.logHandshakeError(slog.LevelDebug, "inbound handshake failed", nil, fmt.Errorf("connection from %s: %w", netConn.RemoteAddr(), err))
 			}
 		})

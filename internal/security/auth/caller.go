@@ -30,6 +30,8 @@ type Caller struct {
 	// limiter is nil without a rate limit, and freshness unless the cluster stores the token.
 	limiter   *rate.Limiter
 	freshness *Freshness
+	// observations is nil for a caller without a token.
+	observations *observationQueue
 }
 
 // Anonymous is every caller of a node that does not authenticate, and the node's own code.
@@ -56,6 +58,7 @@ func newTokenCaller(client Client, reportRefusal protocol.RefusalReporter) *Call
 	attributes, _ := ParseAttributes(client.Attributes)
 	caller.identity = protocol.NewCaller(client.Name, client.TokenHash[:fingerprintLength], attributes)
 	caller.identity.ReportRefusal = reportRefusal
+	caller.observations = &observationQueue{slots: make(chan struct{}, MaxRunningObservations)}
 	if client.RateLimit > 0 {
 		caller.limiter = rate.NewLimiter(rate.Limit(client.RateLimit), int(client.RateLimit))
 	}

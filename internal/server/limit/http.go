@@ -37,6 +37,8 @@ type Handler struct {
 	// WriteTimeout bounds each ProgressBytes of a response, and those of a body after its first.
 	// http.Server.WriteTimeout would also bound the handler's own time.
 	WriteTimeout time.Duration
+	// IsRenewal gives the request the reserve of those that keep open transactions alive.
+	IsRenewal bool
 }
 
 // setShortDeadline bounds the delivery of a small response outside a Handler. An HTTP/2 client could
@@ -65,12 +67,6 @@ func mayRunTransaction(request *http.Request) bool {
 		!strings.HasPrefix(request.RequestURI, "/fencetx.admin.") && !strings.HasPrefix(request.RequestURI, "/grpc.")
 }
 
-// isRenewal reports whether request keeps open transactions alive.
-func isRenewal(request *http.Request) bool {
-	path, _, _ := strings.Cut(request.RequestURI, "?")
-	return strings.HasSuffix(path, "/Renew") || strings.HasSuffix(path, "/KeepAlive")
-}
-
 // ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := GetConnection(request.Context())
@@ -83,7 +79,7 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	acquire := (*Budget).AcquireBytes
-	if isRenewal(request) {
+	if h.IsRenewal {
 		acquire = (*Budget).AcquireRenewalBytes
 	}
 	if err := acquire(h.Budget, requestOverheadBytes); err != nil {
@@ -92,7 +88,7 @@ func (h Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	body := &chargedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, h.MaxBodyBytes), budget: h.Budget,
 		connection: connection, writer: writer, timeout: h.WriteTimeout, header: request.Header, maxBytes: h.MaxBodyBytes, ratio: 1,
-		isRenewal: isRenewal(request)}
+		isRenewal: h.IsRenewal}
 	body.remainingBytes.Store(h.MaxBodyBytes)
 	defer body.releaseCharge()
 	for _, name := range [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"} {

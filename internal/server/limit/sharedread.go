@@ -2,6 +2,7 @@ package limit
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,24 +12,44 @@ const (
 	maxIdleTime = 100 * time.Millisecond
 )
 
-// SharedRead bounds the time for which observers hold, or wait for, the mutexes of the engine. However many there are,
-// one read runs at a time, and they share it. The zero value is ready.
+// ReadPacer bounds the time for which observers hold, or wait for, the mutexes of the engine. The zero value is ready.
+type ReadPacer struct{ last atomic.Pointer[pacedRead] }
+
+type pacedRead struct {
+	done       chan struct{}
+	nextReadAt time.Time
+}
+
+// RunRead calls read after the reads of all earlier callers, and after the idle time of the last one.
+func (p *ReadPacer) RunRead(read func()) {
+	current := &pacedRead{done: make(chan struct{})}
+	defer close(current.done)
+	if previous := p.last.Swap(current); previous != nil {
+		<-previous.done
+		time.Sleep(time.Until(previous.nextReadAt))
+	}
+	start := time.Now()
+	read()
+	current.nextReadAt = time.Now().Add(min(idleFactor*time.Since(start), maxIdleTime))
+}
+
+// SharedRead is a ReadPacer for one read without parameters, which all waiting callers share. The zero value is ready.
 type SharedRead[T any] struct {
+	pacer ReadPacer
 	mutex sync.Mutex
-	// pending has not started, and latest may still run. Each may be nil.
-	pending, latest *readRound[T]
+	// pending has not started, or is nil.
+	pending *readRound[T]
 }
 
 type readRound[T any] struct {
-	done       chan struct{}
-	result     T
-	nextReadAt time.Time
+	done   chan struct{}
+	result T
 }
 
 // Read returns the result of a call of read that started after its own, so it is never outdated.
 func (s *SharedRead[T]) Read(read func() T) T {
 	s.mutex.Lock()
-	round, previous := s.pending, s.latest
+	round := s.pending
 	if round != nil {
 		s.mutex.Unlock()
 		<-round.done
@@ -39,15 +60,11 @@ func (s *SharedRead[T]) Read(read func() T) T {
 	s.mutex.Unlock()
 	defer close(round.done)
 
-	if previous != nil {
-		<-previous.done
-		time.Sleep(time.Until(previous.nextReadAt))
-	}
-	s.mutex.Lock()
-	s.pending, s.latest = nil, round
-	s.mutex.Unlock()
-	start := time.Now()
-	round.result = read()
-	round.nextReadAt = time.Now().Add(min(idleFactor*time.Since(start), maxIdleTime))
+	s.pacer.RunRead(func() {
+		s.mutex.Lock()
+		s.pending = nil
+		s.mutex.Unlock()
+		round.result = read()
+	})
 	return round.result
 }

@@ -7,6 +7,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync/atomic"
@@ -133,9 +134,9 @@ func (s *Service) authorizeRequest(caller sender, request *protocol.Request) err
 	case protocol.RequestReadFeed:
 		return s.authorizeFeed(caller, request)
 	case protocol.RequestBegin:
-		return caller.CheckRight(auth.RightApplication, auth.RightOperator)
+		return caller.CheckRight(auth.RightApplication)
 	case protocol.RequestRenew:
-		return checkHandleCount(len(request.Handles))
+		return cmp.Or(caller.CheckRight(auth.RightApplication), checkHandleCount(len(request.Handles)))
 	}
 	return nil
 }
