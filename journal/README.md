@@ -247,6 +247,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Overlapping holds starved slow retries](bug-149-slow-retry-starves.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [A run under wrong clocks refused every new UUIDv7](bug-150-wrong-clocks-raise-floor.md)
+- [A reset connection aborted renewed holds](bug-151-reset-aborts-renewed-holds.md)
 - [An orphan's required operation aborted its owner, and an unsent `Commit` ended a renewal](bug-152-orphan-aborts-owner.md)
 - [An early repeat defeated its own request](bug-153-early-repeat-defeats-its-request.md)
 - [The TypeScript client kept waiting for a silent node](bug-154-typescript-waits-for-silent-connect.md)
@@ -355,6 +356,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A late machine kept its shard beside idle cores](bug-late-machine-keeps-its-shard.md)
 - [A node that joined after a recovery waited for a lost node](bug-later-node-awaits-lost-node.md)
 - [A restarted node seemed to use 5.5 cores](bug-load-after-injected-crash.md)
+- [A long backlog at a shard aborted renewed holds](bug-long-backlog-aborts-renewed-holds.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
 - [`add-site` never finishes with round trips of 300 ms](bug-new-add-site-over-long-round-trips.md)

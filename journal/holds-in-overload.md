@@ -22,8 +22,8 @@ So a second test forces three handovers, 3 s apart, during the same overload. Th
 The counts of elections include the 144 at which the clusters start. With all changes, the mutant of any of the last three loses a hold again.
 
 The one hold that is still lost met a backlog above 1.5 s at the new leader. The loop then executes it, which bounds the queued input, and the node's coordinator loses its leader.
-That remains as the known issue `long-backlog-aborts-renewed-holds`. At six times the capacity, 0 of 8 holds were lost without handovers, and 1 of 8 with them.
-Two changes are untried: bound the input by its bytes instead of its age, and let the calls that the old leader has yet to refuse count in the new leader's window.
+[A later change](bug-long-backlog-aborts-renewed-holds.md) fixed that. At six times the capacity, 0 of 8 holds were lost without handovers, and 1 of 8 with them.
+Two changes were untried: bound the input by its bytes instead of its age, and let the calls that the old leader has yet to refuse count in the new leader's window.
 
 ## Options and wrong guesses
 

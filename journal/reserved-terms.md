@@ -50,4 +50,4 @@ Only `Renew` reserved the term, so a session that its own operations renewed did
 Reserving at every operation was rejected by argument: each short session would delay its coordinator's failover by 1 s. The clients send their first `Renew` earlier than that, so their failovers are unchanged.
 `TestSessionRenewedByOperationsSurvivesElection` was an expected failure, and now has a mutant.
 
-A reset connection still aborts renewed holds. An interim leader takes it for the end of the owner's process, and waiting out that doubt would add 1 s to the cleanup after each crash.
+A reset connection still aborted renewed holds, until [a later change](bug-151-reset-aborts-renewed-holds.md).

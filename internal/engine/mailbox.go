@@ -151,6 +151,8 @@ type port struct {
 	kind  executorKind
 	// backlog is the last result of postInput in Distribute.
 	backlog time.Duration
+	// backlogBytes is the size of the mailbox's events after the last postInput.
+	backlogBytes int
 	// input is not in the mailbox yet.
 	input
 	revocationVersion uint64
@@ -164,10 +166,19 @@ type port struct {
 
 // isBlocked reports that the engine must wait for the executor, given the result of postInput. That bounds the queued
 // input, and makes a node whose executor has stopped lose its leaderships. It also stops the node's heartbeats and
-// followers, so an executor that makes progress gets time for its callers' windows to shrink.
+// followers, so an executor that makes progress gets time for its callers' windows to shrink, and any time for a small input.
 func (p *port) isBlocked(backlog time.Duration) bool {
-	const maxStall, maxBacklog = 200 * time.Millisecond, 1500 * time.Millisecond
-	return min(backlog, p.stall) > maxStall || backlog > maxBacklog
+	const maxStall, maxBacklog, maxBacklogBytes = 200 * time.Millisecond, 1500 * time.Millisecond, 8 << 20
+	return min(backlog, p.stall) > maxStall || backlog > maxBacklog && p.backlogBytes > maxBacklogBytes
+}
+
+// countEventBytes estimates the memory of events.
+func countEventBytes(events []event) (byteCount int) {
+	const eventBytes = 128
+	for index := range events {
+		byteCount += eventBytes + cap(events[index].data)
+	}
+	return byteCount
 }
 
 // postInput passes the events of p to its executor. It returns how long the oldest unhandled event has waited.
@@ -176,8 +187,9 @@ func (e *Engine) postInput(p *port) (backlog time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isEmpty() {
-		m.postedAt = now
+		m.postedAt, p.backlogBytes = now, 0
 	}
+	p.backlogBytes += countEventBytes(p.events)
 	if m.hasStepped {
 		p.steppedAt = now
 	}

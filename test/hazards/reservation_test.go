@@ -8,7 +8,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -281,10 +280,8 @@ func TestRenewedHoldSurvivesConnectionReset(t *testing.T) {
 				s.cluster.GetLink(nodeA, nodeP).Reset()
 			}
 			s.runFor(deliveryDelay)
-			if err := s.tryCommitAfterCut(handle); resetsConnection {
-				knownbug.ExpectFailure(t, "election-aborts-renewed-holds", err)
-			} else if err != nil {
-				t.Errorf("the commit after a cut without a reset failed: %v", err)
+			if err := s.tryCommitAfterCut(handle); err != nil {
+				t.Errorf("the commit after the cut failed: %v", err)
 			}
 		})
 	}

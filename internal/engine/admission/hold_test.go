@@ -12,7 +12,6 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -46,7 +45,9 @@ func TestRenewedHoldSurvivesHandoversOfOverloadedShard(t *testing.T) {
 }
 
 func TestRenewedHoldSurvivesHandoversWithLongBacklog(t *testing.T) {
-	knownbug.ExpectFailure(t, "long-backlog-aborts-renewed-holds", checkRenewedHolds(t, 12*shardCapacity, 3))
+	if err := checkRenewedHolds(t, 12*shardCapacity, 3); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkRenewedHolds runs checkRenewedHold for several seeds, because the result of an overload depends on its first arrivals.

@@ -114,11 +114,16 @@ func (l *Leader) advanceInterim() {
 	if owner == 0 {
 		return
 	}
-	hasLostRoots := owner == l.env.Self || l.env.Topology.GetNode(owner) == nil || l.env.Links.Connect(owner) == 0
+	hasLostRoots := owner == l.env.Self || l.env.Topology.GetNode(owner) == nil || l.hasProcessEnded(owner)
 	if hasLostRoots || l.env.Clock.GetElapsed() >= l.interim.deadline {
 		l.interim.isRevoking = true
 		l.logReservation(0)
 	}
+}
+
+// hasProcessEnded needs a refused connection attempt, because the connection to a running process may be reset too.
+func (l *Leader) hasProcessEnded(node ident.NodeID) bool {
+	return l.env.Links.Connect(node) == 0 && l.env.IsPortClosed != nil && l.env.IsPortClosed(node)
 }
 
 // finishInterim follows each applied entry.

@@ -57,6 +57,8 @@ type Environment struct {
 	GenerationCounter uint64
 	// PlannedLosses has the losses in the node's plan, by group. It never changes.
 	PlannedLosses map[ident.GroupID]gap.PlannedLosses
+	// IsPortClosed, unless nil, reports that the machine of peer has refused the last connection attempt.
+	IsPortClosed func(peer ident.NodeID) bool
 	// ReadWallClock returns a new reading of the time since the Unix epoch. Clock has only an earlier one.
 	ReadWallClock func() time.Duration
 	// ReadMonotonicClock returns a new reading that, unlike those of Clock, counts a pause in full.
