@@ -191,7 +191,12 @@ export class Client {
         const headers = new Headers(headerFields);
         const policy = { runsProcedures: true, ...getPolicy(serviceMethod) };
         const attemptSchema = policy.ordersAttempts ? serviceMethod.input.field["attempt"]?.message : undefined;
-        const order = attemptSchema && new AttemptOrder(attemptSchema);
+        const hasOwnAttempt = attemptSchema !== undefined && (request as { attempt?: unknown }).attempt !== undefined;
+        if (hasOwnAttempt) {
+          // The caller counts the unknown outcomes, so it must see each one.
+          policy.effect = "non_idempotent";
+        }
+        const order = attemptSchema && !hasOwnAttempt ? new AttemptOrder(attemptSchema) : undefined;
         return runWithRetries(policy, { signal, timeoutMs }, (attempt) => {
           const fields = order ? { ...request, attempt: order.createAttempt() } : request;
           return this.#channel.sendRequest(serviceMethod, fields, { ...attempt, headers }).catch((error: FencetxError) => {

@@ -164,14 +164,23 @@ export class Lifecycle {
     void this.#confirmAbort();
   }
 
-  /** recordLostResult precedes recordFailure for a result that a timeout or a fault has lost, and not a cancellation. */
-  recordLostResult(): void {
+  /** recordLostResult is recordFailure for the unknown outcome of a request with signal. It returns the definite error. */
+  recordLostResult(error: FencetxError, signal: AbortSignal | undefined): FencetxError {
+    if (!signal?.aborted || signal.reason?.name === "TimeoutError") {
+      this.#markAbortAfterTimeout();
+    }
+    const failure = convertLostResponse(error, signal);
+    this.recordFailure(failure);
+    return failure;
+  }
+
+  #markAbortAfterTimeout(): void {
     if (this.#hasFailed()) {
       return;
     }
     this.#isAbortAfterTimeout = true;
-    if (this.#failsParent) {
-      this.#parent?.recordLostResult();
+    if (this.#failsParent && this.#parent !== undefined) {
+      this.#parent.#markAbortAfterTimeout();
     }
   }
 
@@ -272,7 +281,7 @@ export class Lifecycle {
       if (hasAbortedOutcome(error)) {
         this.recordFailure(error);
       } else if (error.code === "outcome_unknown") {
-        this.recordFailure(convertLostResponse(error, options.signal));
+        this.recordLostResult(error, options.signal);
       } else if (!this.#hasFailed()) {
         this.#state = { name: "open" };
         throw error;
@@ -312,9 +321,8 @@ export class Lifecycle {
       return error;
     }
     // The parent no longer knows its content, and only its abort makes the failure definite.
-    const failure = convertLostResponse(error, signal);
+    const failure = this.#parent.recordLostResult(error, signal);
     this.#state = { name: "rollback_only", error: failure };
-    this.#parent.recordFailure(failure);
     return (await this.#confirmAbort()) ?? failure;
   }
 
@@ -324,8 +332,7 @@ export class Lifecycle {
     this.#preventCommit(new FencetxError("aborted", "Transaction.abort was called"));
     let error = await (this.#getFailedParent() ? this.#confirmAbort() : this.#requestAbort(keepParent));
     if (error !== undefined && error.reason !== "already_committed" && this.#parent !== undefined) {
-      const failure = convertLostResponse(error, undefined);
-      this.#parent.recordFailure(failure);
+      const failure = this.#parent.recordLostResult(error, undefined);
       error = (await this.#confirmAbort()) ?? failure;
     }
     if (error !== undefined) {

@@ -25,7 +25,10 @@ export interface RetryPolicy {
   effect: "none" | "idempotent" | "non_idempotent";
   /** Marks a request whose earlier attempt would block its repeat, so that it does not leave a silent node early. */
   conflictsWithRepeat?: boolean;
-  /** Makes a service's client set the request's field attempt, if it has one, to the runId and unknownCount of each attempt. */
+  /**
+   * Makes a service's client set the request's field attempt, if it has one, to the runId and unknownCount of each attempt.
+   * A request in which the caller has set that field is sent unchanged, and as "non_idempotent".
+   */
   ordersAttempts?: boolean;
   /** Selects the errors that end the attempts, and prove that no earlier attempt has committed. */
   isFinal?: (error: FencetxError) => boolean;

@@ -16,7 +16,7 @@ import { Lifecycle } from "./lifecycle.js";
 import { KeyOrder, type AccessKind } from "./order.js";
 import { decodeOutput, type Procedure } from "./procedure.js";
 import { copyRange, type Range } from "./query.js";
-import { checkOptionNames, convertLostResponse, isUndecidedOnHandle, runWithRetries, waitForStart } from "./retry.js";
+import { checkOptionNames, isUndecidedOnHandle, runWithRetries, waitForStart } from "./retry.js";
 import type { RetryOptions, RetryPolicy } from "./retry.js";
 import { checkPresent, copyRequest } from "./validation.js";
 
@@ -396,14 +396,13 @@ export class Transaction {
       this.#lifecycle.recordFailure(error);
       return error;
     }
-    const isLost = error.code === "outcome_unknown";
-    if (!isLost && !isFencetxError(error, "not_found", "unknown_handle")) {
+    if (error.code === "outcome_unknown") {
+      return this.#lifecycle.recordLostResult(error, signal);
+    }
+    if (!isFencetxError(error, "not_found", "unknown_handle")) {
       return error;
     }
-    const failure = isLost ? convertLostResponse(error, signal) : convertUnknownHandle(error);
-    if (isLost && (!signal?.aborted || signal.reason?.name === "TimeoutError")) {
-      this.#lifecycle.recordLostResult();
-    }
+    const failure = convertUnknownHandle(error);
     this.#lifecycle.recordFailure(failure);
     return failure;
   }

@@ -43,3 +43,30 @@ for (const { name, reason, isNested, expected } of cases) {
     assert.deepEqual(aborts, [["child-1", expected]]);
   });
 }
+
+/** Each body loses the response of the given method for a subtransaction inside that of tryChild. */
+const endings = [
+  { lostMethod: "commit", body: async (child: Transaction) => void (await (await child.beginChild()).commit({ maxAttempts: 1 })) },
+  { lostMethod: "abort", body: async (child: Transaction) => (await child.beginChild()).abort() },
+];
+
+for (const { lostMethod, body } of endings) {
+  test(`the abort of a child after the lost ${lostMethod} of its own child has afterTimeout`, async (t) => {
+    const afterTimeouts: boolean[] = [];
+    let childCount = 0;
+    t.mock.method(Channel.prototype, "sendRequest", async (method: { localName: string }, request: { handle: string; afterTimeout: boolean }) => {
+      if (method.localName === "beginChild") {
+        return { message: { handle: `child-${++childCount}` } };
+      }
+      if (method.localName === lostMethod && request.handle === "child-2") {
+        throw new FencetxError("outcome_unknown", "the response was lost");
+      }
+      afterTimeouts.push(request.afterTimeout);
+      return { message: { outcome: Outcome.ABORTED } };
+    });
+    const client = new Client({ urls: ["http://127.0.0.1:7400"] });
+    t.after(() => client.close());
+    assert.equal((await client.resumeTransaction("parent").tryChild(body)).ok, false);
+    assert.deepEqual(afterTimeouts, [true]);
+  });
+}

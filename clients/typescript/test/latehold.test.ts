@@ -31,3 +31,18 @@ test("a late copy of a hold neither holds nor rejects its booking", async (t) =>
   await freight.cancel({ bookingId: "late-2" });
   assert.equal((await freight.book(createRequest("late-1"))).status, BookingStatus.COMMITTED);
 });
+
+test("a caller's own attempt orders its repeat of a hold", async (t) => {
+  const proxy = new FaultProxy();
+  const client = new Client({ urls: [await proxy.startProxy(cluster.urls[0]!)], proxyMayRepeat: false });
+  t.after(() => [client.close(), proxy.stopProxy()]);
+  const freight = createFreightClient(client);
+  const booking = { id: "own-1", slots: [{ site: "site-02", voyage: "own", count: 1n }] };
+  const runId = new Uint8Array(16).fill(7);
+  await freight.adjustInventory({ id: "own", changes: [{ kind: "voyage", site: "site-02", id: "own", quantity: 1n }] });
+  proxy.dropCounts.set("Hold", 1);
+  await assert.rejects(freight.hold({ booking, attempt: { runId, unknownCount: 0 } }), { code: "outcome_unknown" });
+  const { holdId } = await freight.hold({ booking, attempt: { runId, unknownCount: 1 } });
+  await freight.abortHold({ holdId });
+  await assert.rejects(freight.hold(fromBinary(HoldRequestSchema, proxy.getBodies("Hold")[0]!)), { code: "invalid_argument" });
+});

@@ -97,7 +97,8 @@ func (s *Service) refuseRetry(ctx context.Context, encodedHandle string) error {
 		return connecterror.EncodeUndecided(ctx, err)
 	}
 	const problem = "the transport repeated an operation that may already have run"
-	abort := protocol.Request{Kind: protocol.RequestAbort, Handle: handle}
+	// No code has chosen this abort, so it must not discard a required operation.
+	abort := protocol.Request{Kind: protocol.RequestAbort, Handle: handle, Arguments: []byte(protocol.AfterTimeout)}
 	response := s.dispatchRequest(ctx, abort)
 	if response.Outcome != protocol.OutcomeAborted {
 		return connecterror.Encode(txerror.New(txerror.OutcomeUnknown, "%s; abort its handle", problem))

@@ -269,11 +269,12 @@ func testClientReportsTimeoutOfRequiredOperation(t *testing.T) {
 		<-ctx.Done()
 		return err
 	})
-	for name, test := range map[string]struct{ hasTimeoutHeader, cancelsRequest, isAfterTimeout bool }{
+	for name, test := range map[string]struct{ hasTimeoutHeader, cancelsRequest, isAfterTimeout, isRetried bool }{
 		"abort":                                  {},
 		"cancellation and abort":                 {cancelsRequest: true},
 		"abort after a timeout":                  {isAfterTimeout: true},
 		"cancellation and abort after a timeout": {cancelsRequest: true, isAfterTimeout: true},
+		"transport's retry and abort":            {cancelsRequest: true, isRetried: true},
 		"timeout header and abort":               {hasTimeoutHeader: true},
 	} {
 		virtualtest.RunStep(t, name, func(t *testing.T) {
@@ -296,11 +297,18 @@ func testClientReportsTimeoutOfRequiredOperation(t *testing.T) {
 				callErrors <- err
 			}()
 			time.Sleep(2 * callTimeout)
+			if test.isRetried {
+				retry := connect.NewRequest(call.Msg)
+				retry.Header().Set("Grpc-Previous-Rpc-Attempts", "1")
+				if _, err := service.Call(ctx, retry); connect.CodeOf(err) != connect.CodeAborted {
+					t.Fatalf("the retry has the error %v, expected aborted", err)
+				}
+			}
 			_, err = service.Abort(ctx, connect.NewRequest(&rpc.AbortRequest{Handle: child.Msg.Handle, AfterTimeout: test.isAfterTimeout}))
 			fixture.RequireNoError(t, err)
 			callErr := fixture.ReceiveValue(ctx, t, callErrors)
 			_, err = service.Commit(ctx, connect.NewRequest(&rpc.CommitRequest{Handle: owner.Msg.Handle}))
-			isRefusalExpected := test.hasTimeoutHeader || test.isAfterTimeout
+			isRefusalExpected := test.hasTimeoutHeader || test.isAfterTimeout || test.isRetried
 			if isRefusalExpected && connect.CodeOf(err) != connect.CodeInvalidArgument || !isRefusalExpected && err != nil {
 				t.Errorf("Commit returned %v after the call's error %v; a refusal is expected: %t", err, callErr, isRefusalExpected)
 			}
