@@ -357,6 +357,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A node that joined after a recovery waited for a lost node](bug-later-node-awaits-lost-node.md)
 - [A restarted node seemed to use 5.5 cores](bug-load-after-injected-crash.md)
 - [A long backlog at a shard aborted renewed holds](bug-long-backlog-aborts-renewed-holds.md)
+- [Two aborts that no code had chosen discarded a required operation](bug-lost-result-discards-required-operation.md)
 - [TypeScript took the reason of an aborted signal for the node's answer](bug-new-abort-reason-in-typescript.md)
 - [`add-node` failed after its commit](bug-new-add-node-without-directory.md)
 - [`add-site` never finishes with round trips of 300 ms](bug-new-add-site-over-long-round-trips.md)
@@ -484,6 +485,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [Placement changed under an even load](bug-placement-changes-under-even-load.md)
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
+- [`recover` with a token of the cluster cancelled itself](bug-recover-cancels-own-token.md)
 - [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)
@@ -501,6 +503,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`status --check` often failed on hundreds of machines](bug-status-check-on-many-machines.md)
 - [A timeout hid a required operation of a call](bug-timeout-hides-required-operation.md)
 - [Two dead machines disconnected two sites](bug-two-dead-machines-disconnect-sites.md)
+- [TypeScript replaced the caller's `attempt` of a hold](bug-typescript-hold-ignores-attempt.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)
 - [A failed required Add contradicted the rest of its view](suspicion-02-required-failure-without-lock.md)
 - [A cancelled call reads commits later than its own transaction's](suspicion-03-cancelled-call-reads-later-commits.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -23,6 +24,10 @@ func (a adminService) Recover(ctx context.Context, call *connect.Request[adminv1
 	request, err := parseRecoverRequest(layout, call.Msg)
 	if err != nil {
 		return nil, newArgumentError("%w", err)
+	}
+	if caller := auth.GetCaller(ctx); caller.HasClusterToken() && (request.AllowsApply || request.AcceptsLoss) {
+		return nil, newArgumentError("a recovery suspends the cluster's tokens, which would end this command and leave nodes frozen; "+
+			"use an operator's token of the clients file instead of that of %q", caller.Name)
 	}
 	previous := a.server.lifecycle.GetState().Generation.Counter
 	result, err := recovery.Run(layout, request, func(nodes []ident.NodeID, step recovery.Step) []recovery.Answer {

@@ -58,7 +58,7 @@ func TestInstanceCreatedFromOutdatedFile(t *testing.T) {
 	for index := range sites {
 		d.startNode(index, "1")
 	}
-	d.waitForStatusText("run `fencetx bootstrap`")
+	d.waitForStatusText("run `application bootstrap`")
 	d.runAsOperator(3, "backup", filepath.Join(t.TempDir(), "cluster.backup"), "--timeout", "2s")
 	for index := range sites {
 		d.crashNode(index)

@@ -87,8 +87,10 @@ func TestRecoveryRevivesNoToken(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, "", 0)
 	d.issueClusterToken("revoked")
-	d.issueClusterToken("kept")
+	d.issueClusterToken("kept", "--rights", "application,operator")
 	d.crashNode(0)
+	// The new generation would suspend the token in the middle of the command.
+	processtest.CheckContains(t, d.runAs("kept", 1, 2, "recover", "--lost", "node-0", "--apply"), "operator's token of the clients file")
 	processtest.CheckContains(t, d.runAs("operator", 1, 0, "token", "revoke", "revoked"), "node-0")
 	d.crashNode(1)
 	d.crashNode(2)

@@ -90,6 +90,9 @@ func (c *Caller) IsNode() bool { return c.Name == peerName }
 // IsRevoked reports whether the caller's token is no longer valid, or has changed.
 func (c *Caller) IsRevoked() bool { return c.validity.Err() != nil }
 
+// HasClusterToken reports whether the cluster stores the caller's token, and not the node's clients file.
+func (c *Caller) HasClusterToken() bool { return c.freshness != nil }
+
 // CheckValidity returns an error unless the caller's token is still valid. For a token that the cluster stores, it first
 // waits until the node has recently compared its list with its peers'.
 func (c *Caller) CheckValidity() error {
