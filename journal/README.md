@@ -237,6 +237,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [An idle node refused work for good](bug-139-idle-node-stays-overloaded.md)
 - [A leader with old disks served until the evidence arrived](bug-14-late-evidence.md)
+- [A full disk ended a node](bug-140-full-disk.md)
 - [A vanished table, or a discard with the log on another volume, stopped a node](bug-141-vanished-table-and-log-volume.md)
 - [A node that failed during `recover` stopped the whole cluster when it returned](bug-142-returning-node-stops-cluster.md)
 - [A stalled disk or a slow export kept the cluster frozen](bug-143-recovery-waits-for-one-node.md)

@@ -18,6 +18,9 @@ const manifestVersion = 1
 // A checkpoint yields to an inbound snapshot until its entries have postponementFactor times CheckpointBytes.
 const postponementFactor = 4
 
+// fullDiskLogBytes is the space in the log after which a checkpoint is due on a full disk. Even refused transactions write to the log.
+const fullDiskLogBytes = 2 << 20
+
 // manifest describes the checkpoint of a group. It is written in the same batch.
 type manifest struct {
 	generation uint32
@@ -40,7 +43,7 @@ type checkpointState struct {
 	// The next checkpoint is due when any of these limits is reached.
 	checkpointAt                          time.Duration
 	bytesSinceCheckpoint, checkpointBytes int
-	checkpointLogBytes                    int64
+	checkpointLogBytes, fullDiskLogBytes  int64
 	isCheckpointRequested                 bool
 }
 
@@ -188,6 +191,7 @@ func (g *group) scheduleCheckpoint() {
 	g.checkpointBytes = h.config.CheckpointBytes - h.config.Random.IntN(h.config.CheckpointBytes/4+1)
 	// A group with little traffic must not retain the log of the others.
 	g.checkpointLogBytes = h.wal.appendedBytes + 2*int64(len(h.groups))*int64(h.config.CheckpointBytes)
+	g.fullDiskLogBytes = h.wal.estimateDiskBytes() + fullDiskLogBytes
 	g.bytesSinceCheckpoint, g.isCheckpointRequested = 0, false
 }
 
@@ -213,6 +217,9 @@ func (g *group) isCheckpointDue() bool {
 	if g.detached != nil {
 		// A checkpoint releases the detached records.
 		return g.isCheckpointRequested || g.host.wal.appendedBytes >= g.checkpointLogBytes
+	}
+	if h := g.host; h.config.IsDiskFull != nil && h.wal.estimateDiskBytes() >= g.fullDiskLogBytes && h.config.IsDiskFull() {
+		return true
 	}
 	return g.isCheckpointRequested || g.host.now >= g.checkpointAt ||
 		g.bytesSinceCheckpoint >= g.checkpointBytes || g.host.wal.appendedBytes >= g.checkpointLogBytes

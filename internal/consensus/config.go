@@ -38,6 +38,10 @@ type Config struct {
 	CloseMachine func(group ident.GroupID)
 	// IsMachineLeading, unless nil, is false while a machine refuses to serve after BecomeLeader.
 	IsMachineLeading func(group ident.GroupID) bool
+	// IsDiskFull, unless nil, makes checkpoints keep the log short.
+	IsDiskFull func() bool
+	// HasSnapshotSpace, unless nil, reports whether the disk has space for byteCount further bytes of a snapshot.
+	HasSnapshotSpace func(byteCount int) bool
 	// IsSlow, unless nil, reports a node to which no leadership should return.
 	IsSlow func(node ident.NodeID) bool
 	// PrefersLastVoter, unless nil, reports a group whose third voter succeeds its first one, and not the second. All members

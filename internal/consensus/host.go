@@ -58,6 +58,7 @@ type Host struct {
 	divergedGroups []ident.GroupID
 	// replicaCopy is nil unless a replica is being written to Config.SetAside.
 	replicaCopy *replicaCopy
+	copyRetryAt time.Duration
 	encoder     wire.Writer
 	isDraining  bool
 	err         error

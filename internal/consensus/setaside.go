@@ -1,11 +1,10 @@
 package consensus
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus/directory"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -13,12 +12,10 @@ import (
 
 // The store of a set-aside replica has the replica's directory entry, its readable keys, and one log record under each
 // key of setAsideLogPrefix and a number.
-const (
-	setAsideLogPrefix  = 'w'
-	setAsideBatchBytes = 16 << 20
-)
+const setAsideLogPrefix = 'w'
 
-var errCopyCanceled = errors.New("the node stops")
+// copyRetryDelay follows a copy for which the disk had no space.
+const copyRetryDelay = 5 * time.Second
 
 // setAsideReplica is deleteReplica for a replica that may have the only copy of an entry. The replica leaves its group
 // at once, and is deleted once Config.SetAside has a durable copy. A restart continues that.
@@ -50,7 +47,7 @@ func (g *group) advanceCopy() (isComplete bool) {
 	switch current := h.replicaCopy; {
 	case current != nil:
 		return g.isBeingCopied() && current.isFinished() && g.completeSetAside()
-	case g.checkpoint != nil || g.isInstallingSnapshot():
+	case g.checkpoint != nil || g.isInstallingSnapshot() || h.now < h.copyRetryAt:
 	case g.log.Base.Index > g.manifest.last.Index && !g.isMachineEmpty:
 		// The log in memory has dropped entries that the checkpoint lacks.
 		g.isCheckpointRequested = true
@@ -66,9 +63,15 @@ func (g *group) isBeingCopied() bool {
 	return g.host.replicaCopy != nil && g.host.replicaCopy.replica.Group == g.id
 }
 
-// completeSetAside stops the node if the copy has failed. After new damage, the next copy omits the damaged keys.
+// completeSetAside stops the node if the copy has failed, unless it has lacked space. After new damage, the next copy omits the damaged keys.
 func (g *group) completeSetAside() (isComplete bool) {
-	if err := g.host.stopReplicaCopy(); err != nil {
+	err := g.host.stopReplicaCopy()
+	if errors.Is(err, storage.ErrNoSpace) {
+		g.logger.Warn("the replica cannot be set aside yet", "error", err)
+		g.host.copyRetryAt = g.host.now + copyRetryDelay
+		return false
+	}
+	if err != nil {
 		g.handleReadError("set the replica aside", err)
 		return false
 	}
@@ -76,46 +79,34 @@ func (g *group) completeSetAside() (isComplete bool) {
 	return true
 }
 
-// stopReplicaCopy cancels the copy unless it has finished, and returns its result.
+// stopReplicaCopy waits for the copy, and returns its result.
 func (h *Host) stopReplicaCopy() error {
 	c := h.replicaCopy
 	if c == nil {
 		return nil
 	}
 	h.replicaCopy = nil
-	c.isCanceled.Store(true)
 	<-c.finished
-	for _, iterator := range c.iterators {
-		c.err = errors.Join(c.err, iterator.Close())
-	}
 	return c.err
 }
 
-// replicaCopy is a point-in-time view of a replica, which another goroutine writes to the archive.
+// replicaCopy is a replica that another goroutine writes to the archive. Meanwhile its log stays as it is, so a further
+// checkpoint has only entries that the copy has too.
 type replicaCopy struct {
 	replica storage.SetAsideReplica
-	// iterators cover the readable keys of the checkpoint, and finalWrites the log and the directory entry.
-	iterators   []storage.Iterator
+	// keyRanges cover the readable keys of the checkpoint, and finalWrites the log and the directory entry.
+	keyRanges   []storage.KeyRange
 	finalWrites []storage.Write
-	isCanceled  atomic.Bool
 	// finished is closed when err is final.
 	finished chan struct{}
 	err      error
 }
 
 func (g *group) newReplicaCopy() *replicaCopy {
-	store, last := g.host.config.Store, g.log.GetLastID()
+	last := g.log.GetLastID()
 	c := &replicaCopy{finished: make(chan struct{})}
 	c.replica = storage.SetAsideReplica{Group: g.id, Term: last.Term, Index: last.Index}
-	damage := g.host.markDamagedCheckpoints()
-	for _, part := range damage.ListIntactRanges(GetKeyRange(g.id)) {
-		iterator, err := store.NewIterator(part)
-		if err != nil {
-			c.err = err
-			return c
-		}
-		c.iterators = append(c.iterators, iterator)
-	}
+	c.keyRanges = g.host.markDamagedCheckpoints().ListIntactRanges(GetKeyRange(g.id))
 	records := &recordCollector{}
 	encoder := sharedLog{log: records}
 	for _, run := range g.listLogRuns() {
@@ -136,40 +127,7 @@ func (c *replicaCopy) isFinished() bool {
 
 func (c *replicaCopy) writeArchive(archive storage.Archive) {
 	defer close(c.finished)
-	if c.err != nil {
-		return
-	}
-	c.err = archive.AddReplica(c.replica, func(write func([]storage.Write) error) error {
-		for _, iterator := range c.iterators {
-			if err := c.copyPairs(iterator, write); err != nil {
-				return err
-			}
-		}
-		return write(c.finalWrites)
-	})
-}
-
-func (c *replicaCopy) copyPairs(iterator storage.Iterator, write func([]storage.Write) error) error {
-	var writes []storage.Write
-	byteCount := 0
-	for key, value, ok := iterator.Next(); ok; key, value, ok = iterator.Next() {
-		if c.isCanceled.Load() {
-			return errCopyCanceled
-		}
-		writes = append(writes, storage.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-		byteCount += len(key) + len(value)
-		if byteCount < setAsideBatchBytes {
-			continue
-		}
-		if err := write(writes); err != nil {
-			return err
-		}
-		writes, byteCount = nil, 0
-	}
-	if err := iterator.GetError(); err != nil {
-		return err
-	}
-	return write(writes)
+	c.err = archive.AddReplica(c.replica, c.keyRanges, c.finalWrites)
 }
 
 // recordCollector is a log that turns its records into the writes of a set-aside store.

@@ -28,7 +28,7 @@ func (s *deferringStore) runTasks() {
 
 type failingArchive struct{ err error }
 
-func (a failingArchive) AddReplica(storage.SetAsideReplica, func(func([]storage.Write) error) error) error {
+func (a failingArchive) AddReplica(storage.SetAsideReplica, []storage.KeyRange, []storage.Write) error {
 	return a.err
 }
 
@@ -119,7 +119,7 @@ func TestRestartForgetsSetAside(t *testing.T) {
 func TestFailedCopyDeletesReplica(t *testing.T) {
 	c := newClusterWithCompactedLog(t)
 	node := c.getNode(3)
-	node.expectedErr = errors.New("the disk is full")
+	node.expectedErr = errors.New("the disk has failed")
 	node.host.config.SetAside = failingArchive{node.expectedErr}
 	node.host.DiscardReplica(1)
 	c.waitUntil("node 3 stops", func() bool { return node.host == nil })

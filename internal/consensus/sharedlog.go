@@ -31,6 +31,7 @@ type sharedLog struct {
 	isUrgent      bool
 	pacer         timer.Pacer
 	appendedBytes int64
+	syncCount     int64
 	headers       wire.Writer
 	parts         [][]byte
 }
@@ -81,7 +82,14 @@ func (l *sharedLog) requestSync(now, lazyInterval time.Duration) {
 	if l.durablePosition >= l.timedPosition {
 		l.timedPosition, l.timedAt = l.syncPosition, now
 	}
+	l.syncCount++
 	l.log.Sync()
+}
+
+// estimateDiskBytes returns the space of all records of this process. Each sync starts a new block.
+func (l *sharedLog) estimateDiskBytes() int64 {
+	const blockBytes = 4096
+	return l.appendedBytes + blockBytes*l.syncCount
 }
 
 func (l *sharedLog) pollDurable(now time.Duration) (isAdvanced bool, err error) {

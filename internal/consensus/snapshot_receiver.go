@@ -103,11 +103,19 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 	if s == nil || s.id != id || s.last != last {
 		return
 	}
+	if s.installed == nil && !g.hasSnapshotSpace(int(s.receivedCount-s.durableCount+1)*len(chunk)) {
+		// The transfer expires, which frees its space, and the sender repeats it.
+		return
+	}
 	s.lastReceivedAt = g.host.now
 	if number == s.receivedCount && s.installed == nil {
 		g.writeChunk(chunk, firstKey, lastKey, isFinal)
 	}
 	g.sendSnapshotAck()
+}
+
+func (g *group) hasSnapshotSpace(byteCount int) bool {
+	return g.host.config.HasSnapshotSpace == nil || g.host.config.HasSnapshotSpace(byteCount)
 }
 
 func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {

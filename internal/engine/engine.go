@@ -91,6 +91,10 @@ type Config struct {
 	Logger *slog.Logger
 	// GetMemoryPressure is called from any goroutine. It may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	// IsDiskFull reports that the node's remaining space is needed to free some. It may be nil.
+	IsDiskFull func() bool
+	// HasSnapshotSpace is that of consensus.Config.
+	HasSnapshotSpace func(byteCount int) bool
 	// Tracer may be nil.
 	Tracer activity.Tracer
 	// ReportRefusal may be nil.
@@ -145,6 +149,9 @@ type Engine struct {
 	getLoopBusyTime func() time.Duration
 	readMachineLoad func() relay.MachineLoad
 	isSlow          atomic.Bool
+	isDiskFull      func() bool
+	// fullShards has the hosted shards that take no new data.
+	fullShards atomic.Pointer[[]ident.GroupID]
 
 	headroom           headroom.Meter
 	hasSpareProcessors bool

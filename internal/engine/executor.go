@@ -85,6 +85,7 @@ func (e *Engine) newExecutor(config *Config, index int, scheduler activity.Sched
 		ReadMonotonicClock: config.Clock.GetMonotonic, Indexes: e.followerEnv.Indexes, CounterCopies: e.followerEnv.CounterCopies,
 		PlannedLosses: e.followerEnv.PlannedLosses, Retries: e.followerEnv.Retries, IsPortClosed: config.IsPortClosed,
 		Propose: executor.addProposal, Fail: executor.reportFailure, GetMemoryPressure: config.GetMemoryPressure}
+	env.IsShardFull = e.isShardFull
 	env.Revocations = revocation.NewSet(env.Clock, groupCount, executor.handleRevocation)
 	env.Links = link.NewOutbox(config.Self, e.incarnation, env.Clock)
 	env.Routes = route.NewTable(config.Topology, env.Links, env.Clock)

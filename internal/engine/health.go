@@ -62,6 +62,7 @@ func (e *Engine) monitorHealth() {
 	e.health.SetHasRelays(e.hasRelays)
 	e.health.EndWindow(load)
 	e.updateHeadroom()
+	e.updateDiskSpace()
 	if !e.settings.IsPlacementFixed {
 		e.offload = e.health.PlanOffload()
 		isIsolated := e.clock.GetElapsed()-e.links.GetLastHeard() > isolationHintDelay
@@ -115,7 +116,7 @@ func (e *Engine) isDisplaced(group ident.GroupID) bool {
 }
 
 func (e *Engine) isNodeSlow(node ident.NodeID) bool {
-	return !e.settings.IsPlacementFixed && e.health.IsSlow(node)
+	return !e.settings.IsPlacementFixed && e.health.IsSlow(node) || e.health.IsDiskFull(node)
 }
 
 // IsSlow reports that clients should prefer another node. It takes no mutex.
@@ -134,6 +135,7 @@ func (e *Engine) initHealth(config *Config) {
 		HasSpareProcessors: e.hasSpareProcessors,
 	})
 	e.health.SetTopology(config.Topology)
+	e.isDiskFull = config.IsDiskFull
 	e.placement = placement.NewPlanner(config.Self, e.health)
 	e.getBusyTime, e.getLoopBusyTime, e.readMachineLoad = config.GetBusyTime, config.GetLoopBusyTime, config.ReadMachineLoad
 }

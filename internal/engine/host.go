@@ -30,6 +30,8 @@ func (e *Engine) openHost(config *Config, durable *topology.Topology, plan *reco
 		OpenMachine:        e.openMachine,
 		CloseMachine:       e.closeMachine,
 		IsSlow:             e.isNodeSlow,
+		IsDiskFull:         config.IsDiskFull,
+		HasSnapshotSpace:   config.HasSnapshotSpace,
 		PrefersLastVoter:   func(group ident.GroupID) bool { return e.topology.PrefersLastVoter(group) },
 		IsHeld:             e.placement.IsHeld,
 		Plan:               plan.GetNodeGroups(config.Self),

@@ -50,6 +50,7 @@ func (s *Server) getDirectoryStatus() *adminv1.DirectoryStatus {
 		addProblem("has set aside a replica of %s, which may have commits that the group lacks; "+
 			"save it with `fencetx export-replicas`, then run `fencetx discard`", replica.Group)
 	}
+	status.Problems = append(status.Problems, s.listDiskProblems()...)
 	status.Problems = append(status.Problems, s.listTokenProblems()...)
 	status.Problems = append(status.Problems, s.crashes.ListProblems()...)
 	s.addGaps(status)

@@ -58,6 +58,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/server/telemetry"
 	"github.com/galloway-freight/fencetx/internal/server/timerservice"
 	"github.com/galloway-freight/fencetx/internal/storage/datadir"
+	"github.com/galloway-freight/fencetx/internal/storage/diskspace"
 )
 
 const (
@@ -209,7 +210,8 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 		defer s.unlockStorage()
 		return s.directory.Close()
 	})
-	if err := version.StoreCurrent(s.config.DataDirectory); err != nil {
+	storeVersion := func() error { return version.StoreCurrent(s.config.DataDirectory) }
+	if err := s.directory.Space.RunWrite(s.config.DataDirectory, diskspace.PriorityIdentity, storeVersion); err != nil {
 		return err
 	}
 	if s.lifecycle, err = generation.OpenLifecycle(s.directory, rand.Uint64, s.handleStateChange); err != nil {
@@ -240,6 +242,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
 	}
+	engineConfig.IsDiskFull, engineConfig.HasSnapshotSpace = s.directory.Space.IsFull, s.directory.HasSnapshotSpace
 	engineConfig.ProcessorCount = runtime.GOMAXPROCS(0)
 	engineConfig.ReportRefusal = s.reportRefusal
 	var idleMeter resource.IdleMeter
@@ -368,6 +371,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 		s.isDraining.Store(true)
 		s.isStopping.Store(true)
+		// The loop may be waiting for a write.
+		s.directory.Space.Stop()
 		s.transport.Wake()
 	})
 	return s.Wait()

@@ -13,9 +13,10 @@ type SetAsideReplica struct {
 
 // Archive keeps each set-aside replica of a node in a store of its own, which only an operator deletes.
 type Archive interface {
-	// AddReplica assigns replica.Number, and stores what fill passes to write. The copy is complete and durable at the
-	// return, or else absent. Any goroutine may call it.
-	AddReplica(replica SetAsideReplica, fill func(write func([]Write) error) error) error
+	// AddReplica assigns replica.Number, and stores finalWrites and the pairs of keyRanges in the node's Store. The copy is
+	// complete and durable at the return, or else absent. After ErrNoSpace or ErrDamaged, a later call may succeed.
+	// Any goroutine may call it.
+	AddReplica(replica SetAsideReplica, keyRanges []KeyRange, finalWrites []Write) error
 }
 
 // ReadOnlyStore ignores every change of Store.

@@ -6,7 +6,13 @@
 // No method waits for a disk write.
 package storage
 
-import "iter"
+import (
+	"errors"
+	"iter"
+)
+
+// ErrNoSpace matches the error of a large write that was given up to leave space for the others. It may be repeated later.
+var ErrNoSpace = errors.New("the disk has no space for a large write")
 
 // Position numbers the records of a Log, from 1, without gaps and across restarts.
 type Position uint64

@@ -148,6 +148,11 @@ func (r *Rule) freeRecords(ctx context.Context, tx Transaction, candidates []Can
 	for index, candidate := range candidates {
 		keys[index] = r.getKey(candidate.ID)
 	}
+	// With this lock, the transaction may write also on a full disk.
+	shard := tx.GetLayout().LocateKey(candidates[0].Site, keys[0].Name)
+	if _, err := tx.AccessRecord(ctx, shard, protocol.Operation{Kind: protocol.OperationGetForUpdate, Key: protocol.FreedBytesKey}); err != nil {
+		return err
+	}
 	isExpired, err := tx.FindExpiredKeys(ctx, keys)
 	if err == nil && r.Release != nil {
 		err = r.Release(ctx, tx, candidates)
@@ -175,7 +180,6 @@ func (r *Rule) freeRecords(ctx context.Context, tx Transaction, candidates []Can
 			return err
 		}
 	}
-	shard := tx.GetLayout().LocateKey(candidates[0].Site, keys[0].Name)
 	_, err = tx.AccessRecord(ctx, shard, protocol.Operation{Kind: protocol.OperationPut, Key: protocol.FreedBytesKey, Value: freedBytes})
 	return err
 }

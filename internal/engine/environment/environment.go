@@ -69,6 +69,8 @@ type Environment struct {
 	DrainDeadline time.Duration
 	// GetMemoryPressure may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	// IsShardFull reports that no majority of the shard's replicas has disk space for new data. It may be nil.
+	IsShardFull func(shard ident.GroupID) bool
 	// RunInBackground runs work, which may read the disk, without the executor's mutex, and then finish with it.
 	RunInBackground func(work, finish func())
 	// Fail stops the node.

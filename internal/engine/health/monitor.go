@@ -170,6 +170,15 @@ func (m *Monitor) HasHeadroom(node ident.NodeID) bool {
 	return report != nil && report.HasHeadroom
 }
 
+// SetDiskFull sets Report.IsDiskFull.
+func (m *Monitor) SetDiskFull(isDiskFull bool) { m.report.IsDiskFull = isDiskFull }
+
+// IsDiskFull reports whether node, which may be this one, is known to have a full disk.
+func (m *Monitor) IsDiskFull(node ident.NodeID) bool {
+	report := m.FindReport(node)
+	return report != nil && report.IsDiskFull
+}
+
 // FindReport returns the last report of node, which may be this one, or nil if node is silent.
 func (m *Monitor) FindReport(node ident.NodeID) *Report { return m.findReport(node, reportLifetime) }
 

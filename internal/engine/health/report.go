@@ -54,6 +54,8 @@ type Report struct {
 	HoldsShard bool
 	// HasHeadroom reports that the node can afford more frames and syncs.
 	HasHeadroom bool
+	// IsDiskFull reports that the node needs its remaining disk space to free some.
+	IsDiskFull bool
 	// OffloadRatio is the fraction of its new one-shot and snapshot transactions that the node sends to neighbours.
 	OffloadRatio float64
 	// ShardLoad is the sum of the busy fractions of the shards' executors, which handle ShardCallRate calls a second.
@@ -73,7 +75,7 @@ func (r *Report) GetUtilization() float64 { return max(r.ShardUtilization, r.Pro
 const ratioUnits = 100
 
 // These flags share a byte with the SlowCause.
-const flagLate, flagHoldsShard, flagHeadroom = 1 << 7, 1 << 6, 1 << 5
+const flagLate, flagHoldsShard, flagHeadroom, flagDiskFull = 1 << 7, 1 << 6, 1 << 5, 1 << 4
 
 func (r *Report) encodeFields(w *wire.Writer) {
 	state := byte(r.SlowCause)
@@ -85,6 +87,9 @@ func (r *Report) encodeFields(w *wire.Writer) {
 	}
 	if r.HasHeadroom {
 		state |= flagHeadroom
+	}
+	if r.IsDiskFull {
+		state |= flagDiskFull
 	}
 	w.PutByte(state)
 	for _, delay := range r.Delays[CauseProcessor:] {
@@ -103,8 +108,8 @@ func (r *Report) encodeFields(w *wire.Writer) {
 func decodeReport(r *wire.Reader) (report Report) {
 	state := r.GetByte()
 	report.IsLate, report.HoldsShard = state&flagLate != 0, state&flagHoldsShard != 0
-	report.HasHeadroom = state&flagHeadroom != 0
-	report.SlowCause = Cause(state &^ (flagLate | flagHoldsShard | flagHeadroom))
+	report.HasHeadroom, report.IsDiskFull = state&flagHeadroom != 0, state&flagDiskFull != 0
+	report.SlowCause = Cause(state &^ (flagLate | flagHoldsShard | flagHeadroom | flagDiskFull))
 	if report.SlowCause >= CauseCount {
 		r.Fail()
 	}

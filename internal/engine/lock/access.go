@@ -111,6 +111,10 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		access.Err = table.newFloorError(access)
 		return verdictFinished
 	}
+	if table.IsDiskFull && !admitOnFullDisk(access, e.value) {
+		access.Err = errDiskFull
+		return verdictFinished
+	}
 	var granted entry
 	if e.others.writers == 0 && e.decideGrant(&granted) {
 		granted.checkObservation(access)

@@ -17,6 +17,8 @@ type Table struct {
 	// The owner sets Limits and MemoryPressure.
 	Limits         protocol.ShardLimits
 	MemoryPressure protocol.MemoryPressure
+	// IsDiskFull refuses new data. The owner sets it.
+	IsDiskFull bool
 	// maxExemptAge is the last Transaction.Age that precedes the current MemoryPressure.
 	maxExemptAge clock.Timestamp
 	// maxExemptBytes is the changedBytes from which maxExemptAge exempts only small writes.

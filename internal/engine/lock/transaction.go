@@ -40,6 +40,8 @@ type Transaction struct {
 	isReleased      bool
 	// isInstalling reports a call of CommitLastRecord. The commit timestamp is then in the past, so its reads need no lock.
 	isInstalling bool
+	// freesRecords reports a lock on protocol.FreedBytesKey while the disk was full.
+	freesRecords bool
 	// inlineHolder is in use if its transaction is set. Most transactions need no other at a shard.
 	inlineHolder holder
 

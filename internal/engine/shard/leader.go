@@ -303,6 +303,7 @@ func (l *Leader) Advance() (hasMore bool) {
 	if l.inspectionTicker.Fire(l.env.Clock.GetElapsed(), inspectionInterval) {
 		now := l.env.Clock.GetNow()
 		l.table.SetMemoryPressure(l.env.ReadMemoryPressure(), now)
+		l.table.IsDiskFull = l.env.IsShardFull != nil && l.env.IsShardFull(l.replica.group)
 		l.table.Inspect(now, (*inquirer)(l))
 		l.expireDirectReads(now)
 		l.trimSlotLog()

@@ -77,7 +77,7 @@ func (o *coordinatorState) admitsSlots(term uint32, release clock.Timestamp) boo
 	if release < l.env.Clock.GetNow().Add(l.getMaxSlotAge()+2*inspectionInterval) {
 		return false
 	}
-	return (length == 0 || o.slots.term == term) && !l.table.MemoryPressure.RefusesTransaction(false)
+	return (length == 0 || o.slots.term == term) && !l.table.MemoryPressure.RefusesTransaction(false) && !l.table.IsDiskFull
 }
 
 // planSlots returns the operations of call, or nil unless each can have a slot. earlier has the transaction's other slots.

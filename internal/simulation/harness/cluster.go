@@ -50,6 +50,8 @@ type Config struct {
 	TaskLatency time.Duration
 	// GetMemoryPressure is that of engine.Config. It may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	// IsDiskFull is the engine.Config.IsDiskFull of each node. It may be nil.
+	IsDiskFull func(node ident.NodeID) bool
 	// OnCommit is the engines' engine.Config.OnCommit. It may be nil.
 	OnCommit func(id ident.TransactionID, timestamp clock.Timestamp)
 	// OnSend, if not nil, receives each frame that a node writes to a connection. It must not keep frame.

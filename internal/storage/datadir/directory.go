@@ -6,6 +6,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/diskspace"
 	"github.com/galloway-freight/fencetx/internal/storage/pebblestore"
 	"github.com/galloway-freight/fencetx/internal/storage/wal"
 )
@@ -40,7 +42,10 @@ type Options struct {
 type Directory struct {
 	Log   storage.Log
 	Store storage.Store
+	// Space watches the directory's file systems. Reopen keeps it.
+	Space *diskspace.Guard
 
+	store *pebblestore.Store
 	// setAsideMutex guards the store pendingReplicaName.
 	setAsideMutex sync.Mutex
 	// mutex orders Reopen with the accesses to the identity.
@@ -76,7 +81,17 @@ func (d *Directory) lockAndOpen() error {
 		return err
 	}
 	d.closers = append(d.closers, lock)
-	return d.openParts()
+	d.Space = diskspace.NewGuard(d.options.FS, cmp.Or(d.options.Logger, slog.Default()), d.files.path, logName, storeName)
+	d.files.fs = d.Space.GetFS(diskspace.PriorityIdentity)
+	// An interrupted copy may have filled the disk.
+	if err := d.files.fs.RemoveAll(d.getSetAsidePath(pendingReplicaName)); err != nil {
+		return err
+	}
+	if err := d.Space.RunOpening(d.openParts); err != nil {
+		return err
+	}
+	d.Space.Start()
+	return nil
 }
 
 // Reopen finishes the pending writes and replaces Log and Store, as a restart would, but keeps the lock.
@@ -84,16 +99,19 @@ func (d *Directory) lockAndOpen() error {
 func (d *Directory) Reopen() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err := d.closeFrom(1); err != nil {
-		return err
-	}
-	return d.openParts()
+	return d.Space.RunOpening(func() error {
+		if err := d.closeFrom(1); err != nil {
+			return err
+		}
+		return d.openParts()
+	})
 }
 
 func (d *Directory) openParts() error {
-	files, options := &d.files, d.options
+	files, options, fs := &d.files, d.options, d.Space.GetFS(diskspace.PriorityData)
 	storeOptions := pebblestore.Options{
-		FS:          options.FS,
+		FS:          fs,
+		IsDiskFull:  d.Space.IsFull,
 		CacheBytes:  options.CacheBytes,
 		Logger:      options.Logger,
 		OnDurable:   options.OnDurable,
@@ -104,9 +122,14 @@ func (d *Directory) openParts() error {
 	}
 
 	log, err := wal.Open(files.getPath(logName), wal.Options{
-		FS:          options.FS,
-		OnDurable:   options.OnDurable,
-		BeforeWrite: d.stall.waitForRelease,
+		FS:         fs,
+		IsDiskFull: d.Space.IsFull,
+		OnDurable:  options.OnDurable,
+		BeforeWrite: func() {
+			d.stall.waitForRelease()
+			// Without checkpoints, the entries that the log accepts would fill the memory.
+			d.Space.WaitForWrites()
+		},
 	})
 	if err != nil {
 		return addPartAdvice(err, logName)
@@ -117,7 +140,7 @@ func (d *Directory) openParts() error {
 	if err != nil {
 		return addPartAdvice(err, storeName)
 	}
-	d.Store, d.closers = store, append(d.closers, store)
+	d.Store, d.store, d.closers = store, store, append(d.closers, store)
 	return nil
 }
 
@@ -127,6 +150,11 @@ func addPartAdvice(err error, partName string) error {
 		return err
 	}
 	return fmt.Errorf("%w; "+partAdvice, err, partName)
+}
+
+// HasSnapshotSpace reports whether the store has space for byteCount further bytes of a snapshot. Any goroutine may call it.
+func (d *Directory) HasSnapshotSpace(byteCount int) bool {
+	return d.Space.HasBulkSpace(d.files.getPath(storeName), byteCount)
 }
 
 // GetState implements generation.Store.
@@ -147,11 +175,14 @@ func (d *Directory) SaveState(state generation.State) error {
 // A call replaces the previous stall, so zero ends it. Any goroutine may call it.
 func (d *Directory) SetStall(duration time.Duration) { d.stall.setDuration(duration) }
 
-// Close ends any stall, finishes the pending writes and releases the directory. The caller must
+// Close ends any stall, finishes the pending writes that the disk has space for, and releases the directory. The caller must
 // first close its iterators and stop using Log and Store. A second call does nothing.
 func (d *Directory) Close() error {
 	d.SetStall(0)
 	d.SetWriteDelay(0)
+	if d.Space != nil {
+		d.Space.Stop()
+	}
 	return d.closeFrom(0)
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/storage"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/storagetest"
@@ -291,29 +290,19 @@ func TestEraseKeepsLinkToLogVolume(t *testing.T) {
 	storagetest.RequireNoError(t, directory.Close())
 }
 
-// The partial copy keeps the disk full, so that the store does not open at the next start.
+// A partial copy would keep the disk full, so that the store would not open.
 func TestCopyThatFillsTheDiskIsRemovedBeforeTheStoreOpens(t *testing.T) {
 	files := vfs.NewMem()
 	directory, err := Open("data", newOptions(files))
 	storagetest.RequireNoError(t, err)
-	err = directory.AddReplica(storage.SetAsideReplica{Group: 1}, func(write func([]storage.Write) error) error {
-		storagetest.RequireNoError(t, write([]storage.Write{{Key: []byte("key"), Value: []byte("value")}}))
-		return syscall.ENOSPC
-	})
-	storagetest.RequireErrorContains(t, err, "no space left")
 	storagetest.RequireNoError(t, directory.Close())
 	pendingPath := directory.getSetAsidePath(pendingReplicaName)
+	storagetest.RequireNoError(t, files.MkdirAll(pendingPath, 0o700))
 	fullDisk := errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if _, err := files.Stat(pendingPath); err == nil && operation.Kind == errorfs.OpCreate {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	reopened, violation := Open("data", newOptions(fullDisk))
-	if violation == nil {
-		storagetest.RequireNoError(t, reopened.Close())
-	} else {
-		storagetest.RequireErrorContains(t, violation, "no space left")
-	}
-	knownbug.ExpectFailure(t, "full-disk-stops-node", violation)
+	storagetest.RequireNoError(t, openDirectory(t, "data", newOptions(fullDisk)).Close())
 }

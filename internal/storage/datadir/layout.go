@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/generation"
+	"github.com/galloway-freight/fencetx/internal/storage/diskspace"
 	"github.com/galloway-freight/fencetx/internal/storage/fsutil"
 	"github.com/galloway-freight/fencetx/internal/storage/pebblestore"
 	"github.com/galloway-freight/fencetx/internal/storage/wal"
@@ -70,7 +71,7 @@ func (l *layout) checkContents() (isInitialized bool, err error) {
 	if slices.Contains(names, identityName) {
 		return true, nil
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(ignoredNames, name) })
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(ignoredNames, name) || diskspace.IsReserveName(name) })
 	if isDisposable, err := l.isInterruptedInitialization(names); isDisposable || err != nil {
 		return false, err
 	}
@@ -193,7 +194,7 @@ func (l *layout) removeContents(path string) error {
 		return nil
 	}
 	for _, name := range names {
-		if name != "lost+found" {
+		if name != "lost+found" && !diskspace.IsReserveName(name) {
 			err = errors.Join(err, l.fs.RemoveAll(l.fs.PathJoin(path, name)))
 		}
 	}

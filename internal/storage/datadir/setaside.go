@@ -48,7 +48,7 @@ func (d *Directory) ListSetAside() (replicas []storage.SetAsideReplica, err erro
 }
 
 // AddReplica implements storage.Archive.
-func (d *Directory) AddReplica(replica storage.SetAsideReplica, fill func(func([]storage.Write) error) error) error {
+func (d *Directory) AddReplica(replica storage.SetAsideReplica, keyRanges []storage.KeyRange, finalWrites []storage.Write) error {
 	d.setAsideMutex.Lock()
 	defer d.setAsideMutex.Unlock()
 	existing, err := d.ListSetAside()
@@ -60,10 +60,17 @@ func (d *Directory) AddReplica(replica storage.SetAsideReplica, fill func(func([
 		replica.Number += existing[len(existing)-1].Number
 	}
 	pendingPath := d.getSetAsidePath(pendingReplicaName)
-	if err := d.writeStore(pendingPath, fill); err != nil {
-		return err
+	err = errors.Join(d.files.fs.RemoveAll(pendingPath), d.files.createDirectory(d.getSetAsidePath("")))
+	if err == nil {
+		err = d.store.LinkRanges(pendingPath, d.getSetAsideOptions(), keyRanges, finalWrites)
 	}
-	return d.renameReplica(pendingPath, d.getReplicaPath(replica))
+	if err == nil {
+		return d.renameReplica(pendingPath, d.getReplicaPath(replica))
+	}
+	if fsutil.IsOutOfSpace(err) {
+		err = fmt.Errorf("%w: %w", storage.ErrNoSpace, err)
+	}
+	return errors.Join(err, d.files.fs.RemoveAll(pendingPath))
 }
 
 func (d *Directory) renameReplica(from, to string) error {
@@ -74,37 +81,7 @@ func (d *Directory) renameReplica(from, to string) error {
 }
 
 func (d *Directory) getSetAsideOptions() pebblestore.Options {
-	return pebblestore.Options{FS: d.options.FS, Logger: d.options.Logger, CacheBytes: setAsideCacheBytes}
-}
-
-func (d *Directory) writeStore(path string, fill func(func([]storage.Write) error) error) error {
-	options, progress := d.getSetAsideOptions(), make(chan struct{}, 1)
-	options.OnDurable = func() {
-		select {
-		case progress <- struct{}{}:
-		default:
-		}
-	}
-	if err := errors.Join(d.files.fs.RemoveAll(path), d.files.createDirectory(path)); err != nil {
-		return err
-	}
-	if err := pebblestore.Create(path, options); err != nil {
-		return err
-	}
-	store, err := pebblestore.Open(path, options)
-	if err != nil {
-		return err
-	}
-	err = fill(func(writes []storage.Write) error {
-		ticket := store.Commit(storage.Batch{Writes: writes})
-		for {
-			if durable, err := store.GetDurable(); durable >= ticket || err != nil {
-				return err
-			}
-			<-progress
-		}
-	})
-	return errors.Join(err, store.Close())
+	return pebblestore.Options{FS: d.files.fs, Logger: d.options.Logger, CacheBytes: setAsideCacheBytes, SkipsCompactions: true}
 }
 
 // ReadSetAside passes the store of a set-aside replica to read. Any goroutine may call it.

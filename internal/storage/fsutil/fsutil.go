@@ -14,6 +14,23 @@ import (
 // BlockSize is the largest common physical sector size, and the alignment that direct I/O requires.
 const BlockSize = 4096
 
+// CompactionCategory is what Pebble passes to Create for the output of a compaction.
+const CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
+// Wrapper is a file system that may leave the successful operations on its files unchanged.
+type Wrapper interface{ IsDefault() bool }
+
+// IsDefault reports whether system calls on the descriptors of the files of fs may replace their methods.
+func IsDefault(fs vfs.FS) bool {
+	wrapper, isWrapper := fs.(Wrapper)
+	return fs == vfs.Default || isWrapper && wrapper.IsDefault()
+}
+
+// IsOutOfSpace reports whether err says that the file system or a quota is full.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(path)

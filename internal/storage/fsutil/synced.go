@@ -18,7 +18,7 @@ type SyncedFile struct {
 
 // EnableAsynchronousWrites lets the writes below size wait without a thread, where the system supports that
 // (journal/monitor-thread.md). A write that extends a file is synchronous, so it extends a shorter file by a hole.
-// The file must be one of vfs.Default, because those writes bypass its methods.
+// IsDefault must hold for the file's system, because those writes bypass its methods.
 func (f *SyncedFile) EnableAsynchronousWrites(size int64) {
 	isPrepared := prepareAsynchronousWrites(f.Fd(), size)
 	if isPrepared {
@@ -31,7 +31,8 @@ func (f *SyncedFile) EnableAsynchronousWrites(size int64) {
 func (f *SyncedFile) WriteAndSync(data []byte, offset int64) error {
 	if offset+int64(len(data)) <= f.asynchronousSize {
 		byteCount, err := writeAsynchronously(f.Fd(), data, offset)
-		if err != nil || byteCount == len(data) {
+		// After a lack of space, WriteAt writes every byte again, and may wait for space.
+		if err != nil && !IsOutOfSpace(err) || byteCount == len(data) {
 			return err
 		}
 		data, offset = data[byteCount:], offset+int64(byteCount)
@@ -45,7 +46,7 @@ func (f *SyncedFile) WriteAndSync(data []byte, offset int64) error {
 // SyncFile is file.Sync for a file of fs. Beside asynchronous writes it waits without a thread too, because the Go
 // runtime then takes up to 20 ms to give the processor of a blocked thread to another.
 func SyncFile(fs vfs.FS, file vfs.File) error {
-	if fs == vfs.Default && hasAsynchronousWrites.Load() {
+	if IsDefault(fs) && hasAsynchronousWrites.Load() {
 		isStarted, err := syncAsynchronously(file.Fd())
 		if isStarted {
 			return err

@@ -1,6 +1,7 @@
 package memdisk
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -13,18 +14,26 @@ type SetAsideCopy struct {
 }
 
 // AddReplica implements storage.Archive.
-func (d *Disk) AddReplica(replica storage.SetAsideReplica, fill func(write func([]storage.Write) error) error) error {
-	target := New()
-	err := fill(func(writes []storage.Write) error {
-		target.store.Commit(storage.Batch{Writes: writes})
-		target.CompleteStore()
-		return nil
-	})
-	if err == nil {
-		replica.Number = len(d.setAside) + 1
-		d.setAside = append(slices.Clip(d.setAside), SetAsideCopy{SetAsideReplica: replica, Store: target.store})
+func (d *Disk) AddReplica(replica storage.SetAsideReplica, keyRanges []storage.KeyRange, finalWrites []storage.Write) error {
+	writes := slices.Clone(finalWrites)
+	for _, keyRange := range keyRanges {
+		iterator, err := d.store.NewIterator(keyRange)
+		if err != nil {
+			return err
+		}
+		for key, value, ok := iterator.Next(); ok; key, value, ok = iterator.Next() {
+			writes = append(writes, storage.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		}
+		if err := iterator.Close(); err != nil {
+			return err
+		}
 	}
-	return err
+	target := New()
+	target.store.Commit(storage.Batch{Writes: writes})
+	target.CompleteStore()
+	replica.Number = len(d.setAside) + 1
+	d.setAside = append(slices.Clip(d.setAside), SetAsideCopy{SetAsideReplica: replica, Store: target.store})
+	return nil
 }
 
 // ListSetAside returns the set-aside replicas, oldest first.

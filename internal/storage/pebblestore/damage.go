@@ -75,9 +75,12 @@ func classifyError(err error) error {
 	return err
 }
 
-// handleBackgroundError fails the store, because Pebble would retry a failed compaction without end.
+// handleBackgroundError fails the store, because Pebble would retry a failed compaction without end. One that
+// has run out of space has deleted its tables, and changed nothing.
 func (s *Store) handleBackgroundError(err error) {
-	if storage.IsFatal(classifyError(err)) {
+	if errors.Is(err, storage.ErrNoSpace) {
+		s.postponeCompactions(err)
+	} else if storage.IsFatal(classifyError(err)) {
 		s.recordFailure(err)
 	}
 }
@@ -103,6 +106,7 @@ func (s *Store) confineDamage() error {
 		return nil
 	}
 	defer s.options.OnDurable()
+	s.mayPauseCompactions.Store(false)
 	s.stopGarbageCompaction()
 	s.isReopening.Store(true)
 	s.dbMutex.Lock()

@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"context"
+	"errors"
 	"maps"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -13,6 +14,8 @@ const (
 	// A key range is compacted once its garbage is 1/garbageDivisor of its tables, which bounds the write amplification.
 	garbageDivisor  = 2
 	minGarbageBytes = 1 << 20
+	// fullDiskGarbageDivisor replaces garbageDivisor while new data waits for the space.
+	fullDiskGarbageDivisor = 64
 )
 
 // garbageRange is a storage.KeyRange as a map key.
@@ -49,8 +52,8 @@ func (s *Store) advanceGarbageCompaction() error {
 			return err
 		}
 	}
-	due, isDue := s.takeDueRange()
-	if !isDue {
+	due, garbageBytes := s.takeDueRange()
+	if garbageBytes == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -59,26 +62,34 @@ func (s *Store) advanceGarbageCompaction() error {
 	go func() {
 		defer s.wakeWriter()
 		defer close(finished)
-		_ = db.Compact(ctx, []byte(due.lower), []byte(due.upper), true) // The event listener receives a compaction's error.
+		// The event listener receives a compaction's error.
+		keyRange := storage.KeyRange{Lower: []byte(due.lower), Upper: []byte(due.upper)}
+		if err := db.Compact(ctx, keyRange.Lower, keyRange.Upper, true); errors.Is(err, storage.ErrNoSpace) {
+			s.ReportGarbage(keyRange, garbageBytes)
+		}
 	}()
 	return nil
 }
 
-// takeDueRange resets the count of a range that has enough garbage.
-func (s *Store) takeDueRange() (_ garbageRange, isDue bool) {
+// takeDueRange resets the count of a range that has enough garbage, and returns it. That is 0 if no range is due.
+func (s *Store) takeDueRange() (_ garbageRange, garbageBytes int) {
+	divisor := garbageDivisor
+	if s.options.IsDiskFull() {
+		divisor = fullDiskGarbageDivisor
+	}
 	s.mutex.Lock()
 	candidates := maps.Clone(s.garbageBytes)
 	s.mutex.Unlock()
 	for candidate, garbageBytes := range candidates {
 		tableBytes, err := s.EstimateBytes(storage.KeyRange{Lower: []byte(candidate.lower), Upper: []byte(candidate.upper)})
-		if err == nil && garbageBytes >= max(tableBytes/garbageDivisor, minGarbageBytes) {
+		if err == nil && garbageBytes >= max(tableBytes/divisor, minGarbageBytes) {
 			s.mutex.Lock()
 			delete(s.garbageBytes, candidate)
 			s.mutex.Unlock()
-			return candidate, true
+			return candidate, garbageBytes
 		}
 	}
-	return garbageRange{}, false
+	return garbageRange{}, 0
 }
 
 // stopGarbageCompaction precedes each close of the database.

@@ -31,7 +31,7 @@ type manifestCopy struct {
 	hasStaleRecord bool
 }
 
-// decodeNextFileNumber returns 0 for a record without that field, which Pebble does not write.
+// decodeNextFileNumber returns 0 for a record without that field, which Pebble writes only for LinkRanges.
 func decodeNextFileNumber(edit []byte) uint64 {
 	for r := (wire.Reader{Data: edit}); r.HasMore(); {
 		switch r.GetUint() {
@@ -59,7 +59,7 @@ func readManifest(fs vfs.FS, path string, fileNumber uint64) (manifestCopy, erro
 	for index, edit := range splitRecords(content) {
 		nextFileNumber := decodeNextFileNumber(edit)
 		// Pebble fills the second record before it numbers the manifest.
-		if result.hasStaleRecord = nextFileNumber <= fileNumber && index != 1; result.hasStaleRecord {
+		if result.hasStaleRecord = nextFileNumber != 0 && nextFileNumber <= fileNumber && index != 1; result.hasStaleRecord {
 			break
 		}
 		if result.recordCount++; index == 0 {

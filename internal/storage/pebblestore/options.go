@@ -37,6 +37,10 @@ type Options struct {
 	// BeforeWrite is called on the background goroutine before each batch. Blocking in it simulates
 	// a stalled disk, and delays Close.
 	BeforeWrite func()
+	// IsDiskFull makes compactions start sooner and run faster. Any goroutine may call it.
+	IsDiskFull func() bool
+	// SkipsCompactions keeps the tables that LinkRanges has shared.
+	SkipsCompactions bool
 	// ScrubPause is the shortest time between two passes of the scrub. It defaults to 10 s.
 	ScrubPause time.Duration
 }
@@ -51,6 +55,9 @@ func (o Options) applyDefaults() Options {
 	if o.BeforeWrite == nil {
 		o.BeforeWrite = func() {}
 	}
+	if o.IsDiskFull == nil {
+		o.IsDiskFull = func() bool { return false }
+	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	o.ScrubPause = cmp.Or(o.ScrubPause, defaultScrubPause)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
@@ -60,9 +67,10 @@ func (o Options) applyDefaults() Options {
 func (s *Store) newPebbleOptions() *pebble.Options {
 	options := s.options
 	result := &pebble.Options{
-		FS: &tableFS{FS: manifestFS{FS: options.FS, store: s}, store: s, newPacer: s.newCompactionPacer,
-			batchChecksums: map[string]*pageChecksums{}},
-		Logger: pebbleLogger{logger: options.Logger.With("component", "pebble"), store: s},
+		FS: &linkFS{store: s, FS: &tableFS{FS: manifestFS{FS: options.FS, store: s}, store: s, newPacer: s.newCompactionPacer,
+			batchChecksums: map[string]*pageChecksums{}}},
+		DisableAutomaticCompactions: options.SkipsCompactions,
+		Logger:                      pebbleLogger{logger: options.Logger.With("component", "pebble"), store: s},
 		// Pinned, so that upgrading the library does not silently change the files.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          options.CacheBytes,

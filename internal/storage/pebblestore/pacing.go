@@ -26,6 +26,10 @@ const (
 	sublevelsPerDoubling = 4
 	// The compaction rates are in bytes a second.
 	minCompactionRate, maxCompactionRate = 1 << 20, 1 << 40
+	// minFullDiskCompactionRate applies while new data waits for the space that compactions free.
+	minFullDiskCompactionRate = 32 << 20
+	// compactionRetryDelay follows a compaction that has run out of space. The pause is checked every compactionRetryPoll.
+	compactionRetryDelay, compactionRetryPoll = 5 * time.Second, 20 * time.Millisecond
 )
 
 // timeSlice measures how long one goroutine has run since it last yielded.
@@ -76,12 +80,28 @@ func (s *Store) updateCompactionRate() {
 	s.compactionRate.Store(getCompactionRate(pendingBytes, int(metrics.Levels[0].Sublevels)))
 }
 
+func (s *Store) postponeCompactions(cause error) {
+	s.options.Logger.Warn("a compaction is postponed", "error", cause)
+	s.compactionRetryAt.Store(new(time.Now().Add(compactionRetryDelay)))
+}
+
+// waitForCompactionRetry is called by a compaction before it creates a table.
+func (s *Store) waitForCompactionRetry() {
+	for retryAt := s.compactionRetryAt.Load(); retryAt != nil && time.Now().Before(*retryAt) && s.mayPauseCompactions.Load(); {
+		time.Sleep(compactionRetryPoll)
+	}
+}
+
 // newCompactionPacer returns the function that a compaction calls after each write to one table.
 func (s *Store) newCompactionPacer() func(byteCount int) {
 	slice := timeSlice{start: time.Now()}
 	dueAt := slice.start
 	return func(byteCount int) {
-		dueAt = dueAt.Add(time.Duration(byteCount) * time.Second / time.Duration(s.compactionRate.Load()))
+		rate := s.compactionRate.Load()
+		if s.options.IsDiskFull() {
+			rate = max(rate, minFullDiskCompactionRate)
+		}
+		dueAt = dueAt.Add(time.Duration(byteCount) * time.Second / time.Duration(rate))
 		slice.yieldIfExpired(func() time.Duration { return time.Until(dueAt) })
 	}
 }

@@ -5,8 +5,8 @@
 // ingestion is atomic and durable when it returns, so the store uses neither Pebble's write-ahead
 // log nor its memtables. This suits a few large batches; each batch costs several syncs.
 //
-// Invariant: after any failure, including one in a compaction, no further batch is started and
-// GetDurable reports the failure. A damaged table is no failure: reads of its key range return
+// Invariant: after any failure, including one in a compaction other than storage.ErrNoSpace, no further batch
+// is started and GetDurable reports the failure. A damaged table is no failure: reads of its key range return
 // storage.ErrDamaged, never another value than the last one written, and all other keys stay usable.
 //
 // The caller bounds the batches in flight, and closes every iterator before Close.
@@ -21,11 +21,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/galloway-freight/fencetx/internal/storage"
+	"github.com/galloway-freight/fencetx/internal/storage/diskspace"
 )
 
 // Store is a storage.Store on Pebble.
@@ -71,6 +73,13 @@ type Store struct {
 	failure atomic.Pointer[error]
 	// compactionRate is in bytes a second.
 	compactionRate atomic.Int64
+	// compactionRetryAt is nil unless a compaction has run out of space.
+	compactionRetryAt atomic.Pointer[time.Time]
+	// mayPauseCompactions is false while the database opens or closes, which waits for compactions.
+	mayPauseCompactions atomic.Bool
+
+	// linkTarget is nil unless LinkRanges runs.
+	linkTarget atomic.Pointer[linkTarget]
 
 	damage           atomic.Pointer[storage.DamageList]
 	damagedFileCount atomic.Int64
@@ -130,6 +139,8 @@ func (s *Store) openFiles() error {
 	if err != nil {
 		return err
 	}
+	// A store on its own file system has that one's reserves.
+	names = slices.DeleteFunc(names, diskspace.IsReserveName)
 	if len(names) > 1 || len(names) == 1 && names[0] != damageName {
 		err = s.loadDamage(names)
 	} else {
@@ -179,6 +190,7 @@ func (s *Store) tryOpenDatabase(reasons map[string]string) error {
 		return errors.Join(err, db.Close())
 	}
 	s.db = db
+	s.mayPauseCompactions.Store(true)
 	// The loss of a table with deletions makes keys visible that the filter lacks.
 	s.filter.Store(nil)
 	s.startFilterScan(int(db.Metrics().Total().TablesSize / tableBytesPerWord))
@@ -255,6 +267,7 @@ func (s *Store) GetDurable() (storage.Ticket, error) {
 // stopped the store, if any. It must be called once, and later reads fail.
 func (s *Store) Close() error {
 	close(s.closing)
+	s.mayPauseCompactions.Store(false)
 	return s.runUntilAbandoned(func() error {
 		s.goroutines.Wait()
 		// A task may still run one of them.

@@ -16,8 +16,6 @@ import (
 const (
 	tableSuffix    = ".sst"
 	checksumSuffix = ".sum"
-	// compactionCategory is what Pebble passes to Create for the output of a compaction.
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	// pooledReadBytes holds the pages of an ordinary block.
 	pooledReadBytes = 4 * pageBytes
 )
@@ -35,6 +33,9 @@ type tableFS struct {
 }
 
 func (fs *tableFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == fsutil.CompactionCategory {
+		fs.store.waitForCompactionRetry()
+	}
 	file, err := fs.FS.Create(path, category)
 	isBatch := fs.PathBase(path) == batchTableName || fs.PathBase(path) == suffixTableName
 	if err != nil || !isBatch && !strings.HasSuffix(path, tableSuffix) {
@@ -46,7 +47,7 @@ func (fs *tableFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	} else {
 		writer.tablePath = path
 	}
-	if category == compactionCategory {
+	if category == fsutil.CompactionCategory {
 		return newTableFile(writer, fs.newPacer()), nil
 	}
 	return writer, nil

@@ -29,6 +29,8 @@ type Options struct {
 	// BeforeWrite is called on the background goroutine before each write. Blocking in it simulates
 	// a stalled disk, and delays Close.
 	BeforeWrite func()
+	// IsDiskFull makes the log keep one segment for recycling, instead of those of the last minute. It may be nil.
+	IsDiskFull func() bool
 }
 
 // Log is a storage.Log on files.
@@ -67,7 +69,7 @@ func Open(directory string, options Options) (*Log, error) {
 	if options.BeforeWrite == nil {
 		options.BeforeWrite = func() {}
 	}
-	w := &writer{fs: options.FS, directory: directory, segmentSize: cmp.Or(options.SegmentSize, defaultSegmentSize)}
+	w := &writer{fs: options.FS, directory: directory, isDiskFull: options.IsDiskFull, segmentSize: cmp.Or(options.SegmentSize, defaultSegmentSize)}
 	if err := w.recoverSegments(); err != nil {
 		return nil, err
 	}

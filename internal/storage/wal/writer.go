@@ -20,6 +20,8 @@ const (
 	// spareLifetime exceeds the checkpoint interval, so a steady load reuses every spare, and the
 	// spares of a past peak are deleted.
 	spareLifetime = time.Minute
+	// fullDiskSpareCount is the number of spares that a full disk keeps.
+	fullDiskSpareCount = 1
 	// A log writes asynchronously once it has filled 1/synchronousDivisor of a segment. The files of a short run stay small.
 	synchronousDivisor = 16
 	// Until then, a segment that is too short grows to reserveGrowthFactor times the length that it needs.
@@ -45,6 +47,7 @@ type writer struct {
 	fs          vfs.FS
 	directory   string
 	segmentSize int64
+	isDiskFull  func() bool // may be nil
 
 	live   []liveSegment     // ascending; the last one is open
 	spares []spareSegment    // ascending by expiry
@@ -124,18 +127,28 @@ func (w *writer) addSpare(sequence uint64) {
 }
 
 // maintainSegments starts a new segment if the open one is full, and otherwise deletes at most one
-// expired spare, so that it delays the next frame only briefly. emptyBuffer is scratch space.
+// expired spare, so that it delays the next frame only briefly, unless the disk is full. emptyBuffer is scratch space.
 func (w *writer) maintainSegments(emptyBuffer *frameBuffer) error {
-	if !w.isAsynchronous && w.offset >= w.segmentSize/synchronousDivisor && w.fs == vfs.Default {
+	if !w.isAsynchronous && w.offset >= w.segmentSize/synchronousDivisor && fsutil.IsDefault(w.fs) {
 		w.isAsynchronous = true
 		w.file.EnableAsynchronousWrites(w.getFullLength())
 	}
 	if w.offset >= w.segmentSize || w.lacksReserve {
 		return w.rotateSegment(emptyBuffer)
 	}
-	if len(w.spares) == 0 || time.Now().Before(w.spares[0].expiry) {
+	isDiskFull := w.isDiskFull != nil && w.isDiskFull()
+	for isDiskFull && len(w.spares) > fullDiskSpareCount {
+		if err := w.deleteOldestSpare(); err != nil {
+			return err
+		}
+	}
+	if isDiskFull || len(w.spares) == 0 || time.Now().Before(w.spares[0].expiry) {
 		return nil
 	}
+	return w.deleteOldestSpare()
+}
+
+func (w *writer) deleteOldestSpare() error {
 	path := w.getPath(w.spares[0].sequence)
 	w.spares = slices.Delete(w.spares, 0, 1)
 	if err := w.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {

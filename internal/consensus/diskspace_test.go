@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+func TestLogFillsFullDisk(t *testing.T) {
+	isDiskFull := false
+	c := newSettledCluster(t, Config{CheckpointInterval: time.Hour, IsDiskFull: func() bool { return isDiskFull }})
+	c.proposalRate = 1
+	c.waitUntil("the log exceeds fullDiskLogBytes", func() bool { return c.getNode(3).host.wal.estimateDiskBytes() > 2*fullDiskLogBytes })
+	requireEqual(t, "setup: index of the checkpoint", c.getGroup(3).manifest.last.Index, 0)
+	isDiskFull = true
+	c.runFor(time.Second)
+	requireEqual(t, "the replica has a checkpoint", c.getGroup(3).manifest.last.Index > 0, true)
+}
+
+func TestSnapshotFillsTheDisk(t *testing.T) {
+	c := newClusterWithLaggingFollower(t)
+	hasSpace, appliedCount := false, c.getMachine(3).appliedCount
+	c.getNode(3).host.config.HasSnapshotSpace = func(int) bool { return hasSpace }
+	c.runFor(5 * time.Second)
+	requireEqual(t, "applied proposals without space", c.getMachine(3).appliedCount, appliedCount)
+	c.commitProposals(1, 1)
+	hasSpace = true
+	c.waitUntil("node 3 is current", func() bool { return c.getMachine(3).appliedCount == c.getMachine(1).appliedCount })
+	c.requireOneGeneration(3)
+}
+
+func TestCopyWithoutSpaceStopsNode(t *testing.T) {
+	c := newClusterWithCompactedLog(t)
+	node := c.getNode(3)
+	node.host.config.SetAside = failingArchive{storage.ErrNoSpace}
+	node.host.DiscardReplica(1)
+	c.runFor(2 * copyRetryDelay)
+	node.host.config.SetAside = node.disk
+	c.requireSetAside(50)
+}
