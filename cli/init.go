@@ -13,8 +13,10 @@ import (
 // maxListedNodes bounds the tables of nodes that init and status print.
 const maxListedNodes = 128
 
+const defaultDeploymentDirectory = "fencetx-deployment"
+
 func addDirectoryFlag(command *cobra.Command) *string {
-	return command.PersistentFlags().String("deployment-dir", "fencetx-deployment", "`directory` of the deployment's files")
+	return command.PersistentFlags().String("deployment-dir", defaultDeploymentDirectory, "`directory` of the deployment's files")
 }
 
 func newInitCommand() *cobra.Command {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -14,6 +16,8 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/cluster/provision"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 )
 
 // adminTimeout is the default --timeout of the operator commands. It exceeds the longest status gather.
@@ -35,6 +39,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		compareDeploymentClients(status)
 		status.RecoveryAdvice = renameExecutable(command, fetchRecoveryAdvice(ctx, remote.newAdminClient(), status))
 		if err := PrintResult(command, status, renameExecutable(command, formatClusterStatus(status))); err != nil || status.IsHealthy || !*isCheck {
 			return err
@@ -42,6 +47,15 @@ func newStatusCommand() *cobra.Command {
 		return errors.New("the cluster is degraded")
 	}
 	return command
+}
+
+// compareDeploymentClients finds a change of the clients file that has reached no node. It needs the cluster's deployment
+// in the directory that `token` uses without a flag, which most callers do not have.
+func compareDeploymentClients(status *adminv1.ClusterStatus) {
+	directory := cmp.Or(os.Getenv(environmentPrefix+"DEPLOYMENT_DIR"), defaultDeploymentDirectory)
+	if list, err := provision.ListClusterClients(directory, status.ClusterId); err == nil {
+		admin.CompareClientsFile(status, auth.ComputeDigest(list.Clients), filepath.Join(directory, "clients.toml"))
+	}
 }
 
 func formatClusterStatus(status *adminv1.ClusterStatus) string {

@@ -107,7 +107,7 @@ func summarizeNodes(result *adminv1.ClusterStatus, layout *topology.Topology) {
 		}
 	}
 	addChangingGroups(result, layout)
-	result.DataProblems = append(listDataProblems(result.Nodes), listDamage(result.Nodes)...)
+	result.DataProblems = slices.Concat(listDataProblems(result.Nodes), listDamage(result.Nodes), listClientsFileProblems(result.Nodes))
 	result.IsHealthy = result.IsHealthy && len(result.DataProblems) == 0
 	result.Usage, result.OrphanUsage = &adminv1.Usage{}, &adminv1.Usage{}
 	for _, node := range result.Nodes {

@@ -16,6 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/resource"
+	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/replicastatus"
 )
 
@@ -69,6 +70,7 @@ func (s *Server) readNodeStatus() *adminv1.NodeStatus {
 	result.SilentPeers = layout.GetNodeNames(status.SilentPeers)
 	result.Directory = s.getDirectoryStatus()
 	if s.authenticator != nil {
+		result.ClientsFileDigest = auth.ComputeDigest(s.authenticator.ListFileClients())
 		if err := s.authenticator.GetFileError(); err != nil {
 			result.ClientsFileError = err.Error()
 		}

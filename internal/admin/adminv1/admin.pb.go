@@ -684,6 +684,8 @@ type NodeStatus struct {
 	CertificateError string `protobuf:"bytes,45,opt,name=certificate_error,json=certificateError,proto3" json:"certificate_error,omitempty"`
 	// Empty unless the clients file is invalid, so that its earlier tokens stay in effect.
 	ClientsFileError string `protobuf:"bytes,46,opt,name=clients_file_error,json=clientsFileError,proto3" json:"clients_file_error,omitempty"`
+	// Identifies the tokens of the clients file that are in effect, with their settings. Empty without authentication.
+	ClientsFileDigest string `protobuf:"bytes,47,opt,name=clients_file_digest,json=clientsFileDigest,proto3" json:"clients_file_digest,omitempty"`
 	// The instance of the cluster that the data directory belongs to; empty until a new directory has joined one.
 	Instance string `protobuf:"bytes,60,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The nodes that a node without an instance has not heard.
@@ -940,6 +942,13 @@ func (x *NodeStatus) GetCertificateError() string {
 func (x *NodeStatus) GetClientsFileError() string {
 	if x != nil {
 		return x.ClientsFileError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetClientsFileDigest() string {
+	if x != nil {
+		return x.ClientsFileDigest
 	}
 	return ""
 }
@@ -3051,7 +3060,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
-	"waitingFor\"\xb6\x0f\n" +
+	"waitingFor\"\xe6\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3089,7 +3098,8 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18+ \x01(\rR\x0eclusterVersion\x12G\n" +
 	"\fcertificates\x18, \x03(\v2#.fencetx.admin.v1.CertificateStatusR\fcertificates\x12+\n" +
 	"\x11certificate_error\x18- \x01(\tR\x10certificateError\x12,\n" +
-	"\x12clients_file_error\x18. \x01(\tR\x10clientsFileError\x12\x1a\n" +
+	"\x12clients_file_error\x18. \x01(\tR\x10clientsFileError\x12.\n" +
+	"\x13clients_file_digest\x18/ \x01(\tR\x11clientsFileDigest\x12\x1a\n" +
 	"\binstance\x18< \x01(\tR\binstance\x12#\n" +
 	"\rawaited_peers\x18= \x03(\tR\fawaitedPeers\x12-\n" +
 	"\x12unfinished_restore\x18> \x01(\tR\x11unfinishedRestore\x12&\n" +

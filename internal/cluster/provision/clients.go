@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -104,6 +105,17 @@ func updateClients(ctx context.Context, directory string, update func(*auth.Clie
 		return err
 	}
 	return writeClientList(directory, cluster, list)
+}
+
+// ListClusterClients is ListClients, and fails unless directory has the deployment of the cluster clusterID.
+func ListClusterClients(directory, clusterID string) (*auth.ClientList, error) {
+	cluster, err := config.LoadCluster(filepath.Join(directory, clusterFileName))
+	if err != nil {
+		return nil, err
+	} else if cluster.ID != clusterID {
+		return nil, fmt.Errorf("%s has the deployment of cluster %q, expected %q", directory, cluster.ID, clusterID)
+	}
+	return ListClients(directory)
 }
 
 // IssueToken adds a client to the deployment in directory, and returns the file with its token.

@@ -5,6 +5,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -171,3 +172,18 @@ func NewToken() (token, hash string) {
 	digest := sha256.Sum256([]byte(token))
 	return token, hex.EncodeToString(digest[:])
 }
+
+// ComputeDigest identifies the tokens of clients that have not expired, and their settings, whatever their order.
+func ComputeDigest(clients []Client) string {
+	var descriptions []string
+	for _, c := range clients {
+		if c.ExpiresAt == nil || time.Now().Before(*c.ExpiresAt) {
+			descriptions = append(descriptions, fmt.Sprintf("%s %s %q %q %q %d %d", c.TokenHash, c.Name, sortElements(c.Rights),
+				sortElements(c.Allow), sortElements(c.Attributes), c.RateLimit, cmp.Or(c.ExpiresAt, &time.Time{}).Unix()))
+		}
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q", sortElements(descriptions)))
+	return hex.EncodeToString(digest[:8])
+}
+
+func sortElements[T cmp.Ordered](elements []T) []T { return slices.Sorted(slices.Values(elements)) }
