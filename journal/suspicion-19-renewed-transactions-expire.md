@@ -47,7 +47,9 @@ A root of an earlier release only ends its period on such a report.
 
 **Test.** `TestLateReplyExpiresOneShotTransaction`, with a mutant. The bug was not shown on real processes.
 
-## A first use of a shard just before the reply: open
+## A first use of a shard just before the reply
+
+[A later change](bug-159-late-nested-call-expires.md) has fixed this.
 
 That lock has the release time of the outer call, so the first round has only the rest of the deadline. This concerns the replies that are not deferred: those to a one-shot root, and the exempt ones.
 

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -53,8 +54,9 @@ func newSampleMessages() []Message {
 		&Raft{Payload: []byte("payload")},
 		&Call{Activity: sampleActivity, Shard: 3, Flags: CallPrepare | CallFresh, Age: 4, Quiesce: math.MaxInt64, Release: 6, Ancestors: []ident.NodeID{7, 8},
 			Facts: sampleFacts, Procedure: "procedure", Arguments: []byte("arguments")},
-		&Reply{Activity: sampleActivity, Status: ReplyFailed, HasWrites: true, BusyTime: 4 * time.Millisecond, Participants: []Participant{{Shard: 3, Flags: ParticipantPrepared}},
-			Failures: sampleFacts, Result: []byte("result"), Err: sampleError, Writers: ident.GroupSet{6, 0, 1 << 63}},
+		&Reply{Activity: sampleActivity, Status: ReplyFailed, HasWrites: true, BusyTime: 4 * time.Millisecond, Releases: []clock.Timestamp{5},
+			Participants: []Participant{{Shard: 3, Flags: ParticipantPrepared}},
+			Failures:     sampleFacts, Result: []byte("result"), Err: sampleError, Writers: ident.GroupSet{6, 0, 1 << 63}},
 		&Quiesce{Activity: sampleActivity, IsLongRunning: true},
 		&AncestorQuery{Ancestor: sampleActivity, Shard: 3, Owner: "\x04", Waiter: "\x05"},
 		&Facts{Transaction: sampleID, Shard: 3, Facts: sampleFacts},
@@ -64,7 +66,7 @@ func newSampleMessages() []Message {
 		&Inquiry{Pair: samplePair, ShardTerm: 4, Closed: 5, HasGap: true, Questions: []Question{{Term: 6, Sequence: 7, Urgency: UrgencyPreempt}}},
 		&Extend{Pair: samplePair, Term: 4, Round: 5, Release: 6, IsFull: true, Joins: []uint64{8, 7}, Leaves: []uint64{9},
 			Failures: []MemberFailures{{Sequence: 10, Failures: sampleFacts}}},
-		&RaiseQuiesce{Activity: ActivityID{Path: "\x01"}, Quiesce: 11},
+		&RaiseQuiesce{Activity: ActivityID{Path: "\x01"}, Quiesce: 11, Grant: 12},
 		&ExtendAck{Pair: samplePair, Term: 4, Round: 5, Release: 6, HasGap: true, Callees: []MemberCallees{{Sequence: 7, Shards: []ident.GroupID{8}, SplitTargets: []ident.GroupID{9}}}},
 		&ReleaseQuery{Transaction: sampleID, Shard: 3, Age: 4},
 		&ReleaseAck{ReleaseQuery: ReleaseQuery{Transaction: sampleID, Shard: 3}, SplitTargets: []ident.GroupID{4}},

@@ -226,6 +226,7 @@ type Participant struct {
 const (
 	replyHasWrites byte = 1 << iota
 	replyHasEvents
+	replyHasReleases
 )
 
 // Reply ends a call.
@@ -237,6 +238,9 @@ type Reply struct {
 	// BusyTime is how long the procedure and its children took. It is rounded to microseconds.
 	BusyTime     time.Duration
 	Participants []Participant
+	// Releases is empty unless the call has had a grant. It then has, for each of Participants, a lower bound of the
+	// release time of the subtree's locks there, or 0 for that of the call.
+	Releases []clock.Timestamp
 	// Failures has the failed descendants.
 	Failures []nesting.Fact
 	Result   []byte
@@ -284,6 +288,14 @@ func (m *Reply) IsValid(known KnownIDs) bool {
 	return m.Err != nil || (m.Status != ReplyFailed && m.Status != ReplyAborted)
 }
 
+// GetRelease returns the element of Releases for the participant at index, or 0.
+func (m *Reply) GetRelease(index int) clock.Timestamp {
+	if index < len(m.Releases) {
+		return m.Releases[index]
+	}
+	return 0
+}
+
 // RetainFields implements Borrower.
 func (m *Reply) RetainFields(retainer *wire.Retainer) {
 	m.Result = retainer.Retain(m.Result)
@@ -300,11 +312,17 @@ func (m *Reply) Encode(w *wire.Writer) {
 	if m.HasWrites {
 		flags = replyHasWrites
 	}
+	if len(m.Releases) > 0 {
+		flags |= replyHasReleases
+	}
 	if len(m.Events) == 0 {
 		w.PutByte(flags)
 	} else {
 		w.PutByte(flags | replyHasEvents)
 		w.PutBytes(m.Events)
+	}
+	if len(m.Releases) > 0 {
+		wire.PutList(w, m.Releases, PutTimestamp)
 	}
 	w.PutInt(m.BusyTime.Microseconds())
 	w.PutCount(len(m.Participants))
@@ -322,9 +340,12 @@ func (m *Reply) Encode(w *wire.Writer) {
 func (m *Reply) Decode(r *wire.Reader) {
 	m.Activity, m.Status = getActivityID(r), ReplyStatus(r.GetByte())
 	flags := r.GetByte()
-	m.HasWrites, m.Events = flags&replyHasWrites != 0, nil
+	m.HasWrites, m.Events, m.Releases = flags&replyHasWrites != 0, nil, nil
 	if flags&replyHasEvents != 0 {
 		m.Events = r.GetBytes()
+	}
+	if flags&replyHasReleases != 0 {
+		m.Releases = wire.GetList(r, GetTimestamp)
 	}
 	m.BusyTime, m.Participants = time.Duration(r.GetInt())*time.Microsecond, m.Participants[:0]
 	for range r.GetCount() {

@@ -19,6 +19,8 @@ type RaiseQuiesce struct {
 	Shard    ident.GroupID
 	Activity ActivityID
 	Quiesce  clock.Timestamp
+	// Grant, unless 0, is a release time that the root allows for the activity's later calls.
+	Grant clock.Timestamp
 }
 
 // MessageRaiseQuiesce is the kind of RaiseQuiesce.
@@ -41,11 +43,12 @@ func (*RaiseQuiesce) IsValid(KnownIDs) bool { return true }
 func (m *RaiseQuiesce) Encode(w *wire.Writer) {
 	putActivityID(w, m.Activity)
 	PutTimestamp(w, m.Quiesce)
+	PutTimestamp(w, m.Grant)
 }
 
 // Decode implements Message.
 func (m *RaiseQuiesce) Decode(r *wire.Reader) {
-	*m = RaiseQuiesce{Activity: getActivityID(r), Quiesce: GetTimestamp(r)}
+	*m = RaiseQuiesce{Activity: getActivityID(r), Quiesce: GetTimestamp(r), Grant: GetTimestamp(r)}
 }
 
 // Extend is one numbered round of a cohort (rule F8). It raises the release time of every member.

@@ -178,10 +178,10 @@ func TestLateCallBlamesShard(t *testing.T) {
 	root := s.beginRoot(nodeA)
 	slow := root.callShard(shardX)
 	slow.readRecord(x)
-	s.runFor(deadline - 300*time.Millisecond)
-	// X has acknowledged the rounds of the slow call, so only Z keeps the quiesce time from rising.
+	// X acknowledges the rounds of the slow call, so only Z keeps the quiesce time from rising.
 	s.holdLinks(nodeA, nodeZ)
 	slow.readRecord(z)
+	s.runFor(deadline - 300*time.Millisecond)
 	slow.returnFromBody(nil)
 	late := root.startCall(activity.Call{Shard: shardY, IsLongRunning: true, Timeout: deadline})
 	releaseLinks := s.holdLinks(nodeA, nodeY)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -113,7 +112,9 @@ func TestLateReplyExpiresOneShotTransaction(t *testing.T) {
 }
 
 func TestLastNestedCallExpiresOneShotTransaction(t *testing.T) {
-	knownbug.ExpectFailure(t, "late-nested-call-expires", newScenario(t, withFixedPlacement).checkCommitAfterLateCall(true))
+	if err := newScenario(t, withFixedPlacement).checkCommitAfterLateCall(true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestLastNestedCallExpiresRenewedTransaction(t *testing.T) {
@@ -127,9 +128,55 @@ func TestLastNestedCallExpiresRenewedTransaction(t *testing.T) {
 	callee.returnFromBody(nil)
 	cause := s.renewFor(handle, deadline/2)
 	releaseLinks()
-	var violation error
 	if cause = cmp.Or(cause, s.renewFor(handle, deadline)); cause != nil {
-		violation = cause
+		t.Fatalf("the renewed transaction has ended: %v", cause)
 	}
-	knownbug.ExpectFailure(t, "late-nested-call-expires", violation)
+}
+
+// The first use of Y is two calls below the root.
+func TestGrantMissesRunningNestedCall(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	root := s.beginRoot(nodeA)
+	outer := root.callShard(shardX)
+	inner := outer.callShard(shardZ)
+	s.runFor(deadline - cohortPeriod)
+	releaseLinks := s.holdLinks(nodeY, nodeA)
+	inner.writeRecords(1, y)
+	for _, callee := range []*actor{inner, outer} {
+		callee.returnFromBody(nil)
+		s.requireSetup(callee.receiveReply() == nil, "a call failed")
+	}
+	s.runFor(cohortPeriod)
+	releaseLinks()
+	if err := root.tryCommit().Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The call reads y before its grant, and no round reaches Y.
+func TestGrantCoversEarlierLock(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	s.holdLinks(nodeY, nodeA)
+	root := s.beginRoot(nodeA)
+	callee := root.callShard(shardX)
+	first := callee.readRecord(y)
+	s.runFor(deadline - cohortPeriod)
+	callee.returnFromBody(nil)
+	s.requireSetup(callee.receiveReply() == nil, "the call failed")
+	s.runFor(cohortPeriod + deliveryDelay)
+	s.commitWriter(y, z)
+	s.requireConsistentView(first, root.tryRead(z))
+}
+
+// The callee does not learn that its root has aborted.
+func TestNestedCallOutlastsCleanupBound(t *testing.T) {
+	s := newScenario(t, withFixedPlacement)
+	root := s.beginRoot(nodeA)
+	callee := root.callShard(shardX)
+	s.partitionNode(nodeA, nodeX, nodeY)
+	root.abortTransaction()
+	s.runFor(deadline - cohortPeriod)
+	callee.readRecord(y)
+	s.partitionNode(nodeX, nodeY)
+	s.requireReleasedWithin(cohortPeriod+deliveryDelay, y)
 }

@@ -216,7 +216,7 @@ func (c *Child) setDeadlines(timeout time.Duration) {
 	case t.flags&protocol.CallTracked != 0:
 		c.release = max(t.release, t.registration.GetRelease())
 	default:
-		c.release = t.release
+		c.release = max(t.release, t.grant)
 	}
 	if c.flags&protocol.CallTracked == 0 {
 		// No round extends the locks of the call's subtree before its reply.

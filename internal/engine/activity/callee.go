@@ -237,6 +237,7 @@ func (t *tree) sendReply() {
 	if !t.isSnapshot() && (t.hasAccessed || t.flags&protocol.CallTracked != 0) {
 		reply.Participants = append(reply.Participants, protocol.Participant{Shard: own.Shard, Flags: own.Flags & mask})
 	}
+	reply.Releases = t.listReleases(len(reply.Participants))
 	for _, p := range t.participants {
 		reply.Participants = append(reply.Participants, protocol.Participant{Shard: p.Shard, Flags: p.Flags & mask})
 	}

@@ -64,6 +64,8 @@ type childExtra struct {
 	// calleeShards and calleeWait are those of the last protocol.CallStatus, or describe deferredReply.
 	calleeShards []ident.GroupID
 	calleeWait   string
+	// grant is the last release time that the callee has got for its nested calls.
+	grant clock.Timestamp
 	// deferredReply is nil unless a late reply waits for the extension of its shards.
 	deferredReply *protocol.Reply
 	// isLost reports that no acknowledgement of a call is expected.

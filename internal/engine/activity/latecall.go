@@ -18,6 +18,7 @@ func (t *root) expectSlowCalls() {
 	}
 	t.top.visitCalls(func(c *Child) {
 		if c.isSent && !c.isLongRunning() && !c.isQuiescing() && now >= t.getSlowCallTime(c.release) {
+			c.sendGrant(t.getMaxRelease())
 			t.addParticipant(c.shard, 0).isExpected = true
 			for _, shard := range c.getExtra().calleeShards {
 				t.addParticipant(shard, 0).isExpected = true

@@ -37,5 +37,6 @@ func (t *tree) raiseQuiesce(message *protocol.RaiseQuiesce) {
 	}
 	t.quiesce = max(t.quiesce, message.Quiesce)
 	t.raiseCalls()
+	t.acceptGrant(message.Grant)
 	t.forwardFailures()
 }

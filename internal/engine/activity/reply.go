@@ -2,6 +2,7 @@ package activity
 
 import (
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -53,8 +54,8 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 		// HandleQuiesce sends that status also in place of a lost reply.
 		c.setUndecidedFailure(false)
 	}
-	for _, reported := range reply.Participants {
-		c.addReportedParticipant(reported)
+	for index, reported := range reply.Participants {
+		c.addReportedParticipant(reported, max(c.release, reply.GetRelease(index)))
 	}
 	if t.isFresh() {
 		t.getWriters().AddAll(reply.Writers)
@@ -86,7 +87,7 @@ func (c *Child) applyReply(reply *protocol.Reply) {
 
 // addReportedParticipant adds a shard of the call's subtree to the tree. Its writes and its vote count only once
 // the call is accepted, because the shard forgets them if the call is aborted.
-func (c *Child) addReportedParticipant(reported protocol.Participant) {
+func (c *Child) addReportedParticipant(reported protocol.Participant, release clock.Timestamp) {
 	if reported.Flags&protocol.ParticipantRequiredFailed != 0 {
 		c.inheritRequiredFailure()
 		reported.Flags &^= protocol.ParticipantRequiredFailed
@@ -106,7 +107,7 @@ func (c *Child) addReportedParticipant(reported protocol.Participant) {
 		c.ensureExtra().participants = append(c.getExtra().participants, reported)
 	}
 	p := c.passParticipant(passed)
-	p.limitRelease(c.release)
+	p.limitRelease(release)
 }
 
 // inheritRequiredFailure records a required failure in the subtree of c.

@@ -30,7 +30,7 @@ type participant struct {
 	// alternatives have used it.
 	isInFinalView    bool
 	alternativeCount int32
-	// release and membership are used by a root. release is a lower bound of the shard's release time.
+	// release is a lower bound of the shard's release time. Only a root has a membership.
 	release    clock.Timestamp
 	membership *coordinator.Membership
 	// calleeSince is when isCallee was last set.
@@ -70,7 +70,8 @@ type tree struct {
 	// The remaining fields are for a called activity.
 	registration   shard.ActivityRegistration
 	procedureBytes []byte
-	release        clock.Timestamp
+	// release is that of the call, and grant is 0 or a later one for its nested calls.
+	release, grant clock.Timestamp
 	// busyTime becomes the time from the call's arrival to its end, without the time for which its task
 	// was queued. Each start of that stopwatch subtracts the local time, and each stop adds it.
 	busyTime  time.Duration
