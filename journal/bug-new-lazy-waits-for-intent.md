@@ -25,3 +25,7 @@ With all of the coordinator's replicas cut off, the simulated wait fell from 1.5
 It was undone. The gain is small, every prepared transaction older than 0.5 s would cause inquiries, and an intent in `hybrid` would no longer imply that its release time has passed, which `insertTransaction` relies on.
 
 **Test.** `TestRequestWaitsForUnreachablePreparedWriter`, expected to fail as `wait-before-intent`.
+
+**No fix exists.** Take two runs in which a request meets a prepared lock. In one, the coordinator is cut off. In the other, its commit is only late, by less than the lock wait, as in any election.
+The shard receives the same messages in both until that commit arrives. So it either waits in both, or refuses in both, and a refusal in the second run is a conflict without need.
+Any threshold only moves waits of the first run into conflicts of the second. The wait is bounded, its answer is right, and a request can choose another threshold with a timeout or `NoWait`.

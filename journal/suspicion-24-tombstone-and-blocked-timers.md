@@ -24,7 +24,7 @@ The pass of the retries is unchanged, so every timer still gets long attempts.
 **Rejected.** No bound: timers would take the transactions that clients need. Cancelling a blocked attempt: it may be a slow one that is about to commit. Short timeouts for all retries: a slow timer would never get a long one.
 
 **Still open,** as `slow-timer-waits-behind-blocked`, with the expected failure `TestSlowTimerWaitsBehindBlockedTimers`. Until it returns, a slow procedure looks like a blocked one.
-With bounded slots, any order therefore delays it in proportion to the backlog.
+With bounded slots, any order therefore delays it in proportion to the backlog. [A later change](bug-159-slow-timer-waits-behind-blocked.md) confines that to one procedure.
 
 **Cost.** A node may run 3,072 timer transactions. Both pacers slow down under load. Beside 1,024 running attempts, a procedure that needs over 2 s loses one attempt for each long one.
 While the retries are blocked, each shard's failed timers are scanned twice more, after a delay that doubles to 5 s.

@@ -21,6 +21,12 @@ func AppendRecordHeader(data []byte, procedure string) []byte {
 	return w.Data
 }
 
+// GetProcedure returns the procedure in a timer's value, or "" if that is malformed.
+func GetProcedure(value []byte) string {
+	r := wire.Reader{Data: value}
+	return r.GetString()
+}
+
 // FireTimer deletes the timer with the record recordName and runs its procedure. The result is empty if there is no record.
 func FireTimer(a nodeapi.Activity, layout *topology.Topology, recordName []byte) ([]byte, error) {
 	key := protocol.Key{Space: protocol.SpaceTimer, Name: string(recordName)}

@@ -1,6 +1,7 @@
 package timerservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -30,6 +31,8 @@ const (
 type measuredTimer struct {
 	codes    []txerror.Code
 	duration time.Duration
+	// procedure is "" for that of the blocked timers.
+	procedure string
 }
 
 // backlogShard has blockedTimerCount timers that block in every attempt, and a measuredTimer.
@@ -64,8 +67,9 @@ func (b *backlogShard) readPage(arguments []byte) []byte {
 	after, page := protocol.GetKey(r), wire.Writer{Data: []byte{0}}
 	for _, name := range slices.Sorted(maps.Keys(b.pending)) {
 		if name > after.Name {
+			value := timers.AppendRecordHeader(nil, cmp.Or(b.pending[name], &measuredTimer{}).procedure)
 			protocol.PutRecord(&page, protocol.Record{Key: protocol.Key{Space: protocol.SpaceTimer, Name: name},
-				Value: protocol.Value{Kind: protocol.ValueBytes}})
+				Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: value}})
 		}
 	}
 	return page.Data
@@ -156,6 +160,32 @@ func TestBlockedRetriesDelaySlowTimerAfterConflict(t *testing.T) {
 	if err := checkLateness(t, measuredTimer{codes: []txerror.Code{txerror.Conflict}, duration: 3 * time.Second}, requestTimeout+maxRetryDelay); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestBlockedProcedureDelaysSlowTimerOfAnother(t *testing.T) {
+	for _, codes := range [][]txerror.Code{nil, {txerror.Conflict}, {txerror.Unavailable}} {
+		if err := checkLateness(t, measuredTimer{codes: codes, duration: 3 * time.Second, procedure: "other"}, 2*maxRetryDelay); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The timer's earlier attempts were short, because its procedure had no quota left.
+func TestFailedSlowTimerIgnoresFreeQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timeout time.Duration
+		s, recordName := newService(t, func(request protocol.Request) protocol.Response {
+			timeout = request.Timeout
+			return protocol.Response{}
+		}), protocol.NewTimerKey(1, "slow").Name
+		s.retryPacer.longSlots.TryAcquire(maxRunningCount)
+		s.failures.setFailure(recordName, failure{age: 1, needsLongTimeout: true})
+		p := pass{retries: newQueue(), pacer: s.retryPacer, isSelected: failure.allowsShortAttempt, usesQuotas: true}
+		err := s.startTimer(s.ctx, p, recordName, "other")
+		if s.goroutines.Wait(); err != nil || timeout != requestTimeout {
+			t.Errorf("the attempt has the timeout %s and the error %v, expected %s", timeout, err, requestTimeout)
+		}
+	})
 }
 
 func TestSlowTimerWaitsBehindBlockedTimers(t *testing.T) {

@@ -28,7 +28,7 @@ func TestYoungerTimersStarveOlderOne(t *testing.T) {
 			if err := s.pacer.acquireSlot(s.ctx); err != nil {
 				t.Fatal(err)
 			}
-			go s.fireTimer(recordName, s.pacer)
+			go s.fireTimer(recordName, "", s.pacer)
 		}
 		s.failures.setFailure(olderName, failure{age: 1})
 		for index := range 2 * maxConflictCount {
@@ -78,7 +78,7 @@ func TestBlockedOlderTimersStarveYoungerOne(t *testing.T) {
 				if err := s.pacer.acquireSlot(s.ctx); err != nil {
 					t.Fatal(err)
 				}
-				go s.fireTimer(getName(index), s.pacer)
+				go s.fireTimer(getName(index), "", s.pacer)
 			}
 		}
 	})

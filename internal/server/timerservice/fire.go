@@ -56,21 +56,21 @@ func (f *failureSet) setFailure(recordName string, last failure) {
 
 // fireTimer releases a slot of acquired, and reports whether the record that its pass has found is gone. It outlives
 // that pass, so that a slow procedure delays no other timer.
-func (s *Service) fireTimer(recordName string, acquired *pacer) (isGone bool) {
+func (s *Service) fireTimer(recordName, procedure string, acquired *pacer) (isGone bool) {
 	_, isRunning := s.runningNames.LoadOrStore(recordName, nil)
 	if isRunning {
 		// The record may be a new one, which the running transaction has committed.
 		acquired.releaseReservation()
-		acquired.releaseSlot(false)
+		acquired.releaseSlot()
 		return false
 	}
 	defer s.runningNames.Delete(recordName)
-	err := s.runAttempt(recordName, acquired)
+	err := s.runAttempt(recordName, procedure, acquired)
 	defer s.conflicts.removeTimer(recordName)
 	for isConflict(err) && s.conflicts.admitTimer(recordName, s.failures.getFailure(recordName).age) && s.waitForConflictRetry() {
-		err = s.runAttempt(recordName, s.retryPacer)
+		err = s.runAttempt(recordName, procedure, s.retryPacer)
 		if long := s.retryPacer.withLongSlot(); s.failures.getFailure(recordName).needsLongTimeout && long.acquireSlot(s.ctx) == nil {
-			err = s.runAttempt(recordName, long)
+			err = s.runAttempt(recordName, procedure, long)
 		}
 	}
 	return err == nil
@@ -88,21 +88,38 @@ func (s *Service) waitForConflictRetry() (isAcquired bool) {
 	}
 }
 
+// selectTimeout returns the timeout of an attempt that has a slot of acquired, and the function that ends the attempt.
+func (s *Service) selectTimeout(procedure string, acquired *pacer) (timeout time.Duration, release func()) {
+	hasLongSlot := acquired.reservesLongSlot || acquired.longSlots.TryAcquire(1)
+	switch isLong := s.quotas.addAttempt(procedure, hasLongSlot); {
+	case !isLong:
+		return overflowTimeout, acquired.releaseSlot
+	case !hasLongSlot:
+		// The quota bounds this attempt, which would otherwise keep the slot of 15 short ones.
+		acquired.releaseSlot()
+		return requestTimeout, func() { s.quotas.removeAttempt(procedure) }
+	default:
+		return requestTimeout, func() {
+			s.quotas.removeAttempt(procedure)
+			acquired.longSlots.Release(1)
+			acquired.releaseSlot()
+		}
+	}
+}
+
 // runAttempt runs one transaction, and releases a slot of acquired. A retry keeps its age, or else it would always be
 // the youngest transaction, which any stream of others can starve.
-func (s *Service) runAttempt(recordName string, acquired *pacer) *txerror.Error {
+func (s *Service) runAttempt(recordName, procedure string, acquired *pacer) *txerror.Error {
 	previous, startedAt := s.failures.getFailure(recordName), time.Now()
-	timeout, isLong := overflowTimeout, acquired.reservesLongSlot || acquired.longSlots.TryAcquire(1)
-	if isLong {
-		timeout = requestTimeout
-	}
+	timeout, release := s.selectTimeout(procedure, acquired)
+	isLong := timeout == requestTimeout
 	response := s.config.Dispatcher.Dispatch(s.ctx, protocol.Request{Kind: protocol.RequestRun, Procedure: timers.FireProcedure,
 		Arguments: []byte(recordName), Timeout: timeout, Age: previous.age})
-	if isLong {
-		acquired.longSlots.Release(1)
-	}
+	release()
 	err := response.Err
-	acquired.releaseSlot(err != nil && err.Code == txerror.Overloaded)
+	if err != nil && err.Code == txerror.Overloaded {
+		acquired.isRefused.Store(true)
+	}
 	switch {
 	case err == nil:
 		s.failures.setFailure(recordName, failure{})

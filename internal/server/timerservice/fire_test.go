@@ -40,7 +40,7 @@ func newFiring(t *testing.T, respond func(protocol.Request) protocol.Response) f
 		if err := s.pacer.acquireSlot(s.ctx); err != nil {
 			t.Error(err)
 		}
-		return s.fireTimer(protocol.NewTimerKey(1, "name").Name, s.pacer)
+		return s.fireTimer(protocol.NewTimerKey(1, "name").Name, "", s.pacer)
 	}
 }
 
@@ -96,13 +96,13 @@ func TestBlockedRetriesDelayNewTimer(t *testing.T) {
 		untried := pass{queue: newQueue(), retries: retries, pacer: s.pacer}
 		for _, p := range []pass{untried, untried, {queue: retries, retries: retries, pacer: s.retryPacer}} {
 			for index := range maxRunningCount {
-				if err := s.startTimer(ctx, p, protocol.NewTimerKey(1, fmt.Sprint(index)).Name); err != nil {
+				if err := s.startTimer(ctx, p, protocol.NewTimerKey(1, fmt.Sprint(index)).Name, ""); err != nil {
 					t.Fatal(err)
 				}
 			}
 			synctest.Wait()
 		}
-		if err := s.startTimer(ctx, untried, protocol.NewTimerKey(2, "new").Name); err != nil {
+		if err := s.startTimer(ctx, untried, protocol.NewTimerKey(2, "new").Name, ""); err != nil {
 			t.Fatalf("a new timer has not started beside %d blocked retries: %v", maxRunningCount, err)
 		}
 		synctest.Wait()
@@ -136,7 +136,7 @@ func TestBlockedAttemptsDelayNewTimer(t *testing.T) {
 		const timerCount = 5 * maxRunningCount
 		start, untried := time.Now(), pass{queue: newQueue(), retries: newQueue(), pacer: s.pacer}
 		for index := range timerCount {
-			if err := s.startTimer(t.Context(), untried, protocol.NewTimerKey(1, fmt.Sprint(index)).Name); err != nil {
+			if err := s.startTimer(t.Context(), untried, protocol.NewTimerKey(1, fmt.Sprint(index)).Name, ""); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -82,13 +82,7 @@ func (p *pacer) acquireSlot(ctx context.Context) error {
 	return err
 }
 
-// releaseSlot ends a transaction. isRefused reports that it has failed because of an overload.
-func (p *pacer) releaseSlot(isRefused bool) {
-	if isRefused {
-		p.isRefused.Store(true)
-	}
-	p.slots.Release(1)
-}
+func (p *pacer) releaseSlot() { p.slots.Release(1) }
 
 func (p *pacer) adjustRate(queueingDelay time.Duration) {
 	limit := p.limiter.Limit()

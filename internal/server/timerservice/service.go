@@ -54,6 +54,7 @@ type Service struct {
 	pacer, retryPacer *pacer
 	conflicts         conflictSet
 	failures          failureSet
+	quotas            quotaSet
 	// ctx is that of Run.
 	ctx        context.Context
 	goroutines sync.WaitGroup
@@ -157,7 +158,7 @@ func (s *Service) startExtraPasses(ctx context.Context, shard ident.GroupID) {
 		return
 	}
 	for _, p := range []pass{
-		{queue: q.shortAttempts, pacer: s.retryPacer, isSelected: failure.allowsShortAttempt},
+		{queue: q.shortAttempts, pacer: s.retryPacer, isSelected: failure.allowsShortAttempt, usesQuotas: true},
 		{queue: q.firstLongAttempts, pacer: s.pacer.withLongSlot(), isSelected: failure.needsFirstLongAttempt},
 	} {
 		p.shard, p.retries, p.end = shard, q.retries, s.now
@@ -212,6 +213,8 @@ type pass struct {
 	start, end     protocol.DueTime
 	// isSelected is nil except in the passes of startExtraPasses.
 	isSelected func(failure) bool
+	// usesQuotas also selects each failed timer whose procedure is within its quota.
+	usesQuotas bool
 }
 
 func (p *pass) isRetry() bool { return p.queue == p.retries || p.isSelected != nil }
@@ -253,7 +256,7 @@ func (s *Service) startDueTimers(ctx context.Context, p pass) error {
 		if due > p.end {
 			return nil
 		}
-		if err := s.startTimer(ctx, p, record.Key.Name); err != nil {
+		if err := s.startTimer(ctx, p, record.Key.Name, timers.GetProcedure(record.Value.Bytes)); err != nil {
 			return err
 		}
 	}
@@ -262,20 +265,24 @@ func (s *Service) startDueTimers(ctx context.Context, p pass) error {
 }
 
 // startTimer waits for the pacer of p, unless the timer belongs to another pass.
-func (s *Service) startTimer(ctx context.Context, p pass, recordName string) error {
+func (s *Service) startTimer(ctx context.Context, p pass, recordName, procedure string) error {
 	due, last := protocol.ParseDueTime(recordName), s.failures.getFailure(recordName)
 	if !p.isRetry() && last.age != 0 {
 		p.retries.recordFailure(due)
 		return nil
 	}
-	if _, isRunning := s.runningNames.Load(recordName); p.isSelected != nil && (isRunning || !p.isSelected(last)) {
-		return nil
+	if p.isSelected != nil {
+		_, isRunning := s.runningNames.Load(recordName)
+		usesQuota := p.usesQuotas && last.needsLongTimeout && s.quotas.hasQuota(procedure)
+		if isRunning || !usesQuota && !p.isSelected(last) {
+			return nil
+		}
 	}
 	if err := p.pacer.acquireSlot(ctx); err != nil {
 		return err
 	}
 	s.goroutines.Go(func() {
-		if isGone := s.fireTimer(recordName, p.pacer); !isGone {
+		if isGone := s.fireTimer(recordName, procedure, p.pacer); !isGone {
 			p.retries.recordFailure(due)
 		}
 	})

@@ -16,7 +16,8 @@ func countStarts(t *testing.T, p *pacer, duration, queueingDelay time.Duration, 
 			if err := p.acquireSlot(context.Background()); err != nil {
 				t.Fatal(err)
 			}
-			p.releaseSlot(isRefused)
+			p.releaseSlot()
+			p.isRefused.Store(isRefused)
 		}
 		p.adjustRate(queueingDelay)
 	}
