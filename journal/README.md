@@ -354,6 +354,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
 - [A destination refused the backups of a side with the same counter](bug-equal-counter-refuses-backups.md)
+- [A procedure that failed at its deadline did not count as timed out](bug-error-at-deadline-hides-required-operation.md)
 - [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
 - [A gap ended below the commits that it had lost](bug-gap-ends-below-lost-commits.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)

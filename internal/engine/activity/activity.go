@@ -184,6 +184,9 @@ func (a *Activity) runBody() {
 		if hasTimedOut {
 			a.self.recordTimeoutOrLoss()
 		}
+		if failure != nil && !a.isFenced {
+			a.tree.checkLocalDeadline()
+		}
 		a.handleReturn(result, failure)
 	}()
 	result, err := a.procedure(a, arguments)

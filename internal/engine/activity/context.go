@@ -54,9 +54,24 @@ func (c *activityContext) Deadline() (time.Time, bool) {
 		return time.Time{}, false
 	}
 	if t.localDeadline == nil {
-		t.localDeadline = new(time.Now().Add(t.timeoutAt.Sub(t.runtime.env.Clock.GetNow())))
+		timeout := t.timeoutAt.Sub(t.runtime.env.Clock.GetNow())
+		t.localDeadline = &localDeadline{monotonic: t.runtime.env.ReadMonotonicClock() + timeout, time: time.Now().Add(timeout)}
 	}
-	return *t.localDeadline, true
+	return t.localDeadline.time, true
+}
+
+// localDeadline is the timeout of a tree as its code knows it, and the same instant on the node's monotonic clock.
+type localDeadline struct {
+	time      time.Time
+	monotonic time.Duration
+}
+
+// checkLocalDeadline precedes the failure of a body of t. Code that waits until its context's deadline, as a socket does,
+// can fail before the engine's clock has advanced. That is a timeout, and must not discard a required operation.
+func (t *tree) checkLocalDeadline() {
+	if t.localDeadline != nil && t.runtime.env.ReadMonotonicClock() >= t.localDeadline.monotonic && t.checkFence() {
+		t.fenceTree(t.describeExpiry(t.timeoutAt))
+	}
 }
 
 func (c *activityContext) Done() <-chan struct{} { return c.getCancelContext().Done() }
@@ -106,7 +121,7 @@ func (a *Activity) inspectContext(ctx context.Context) callerContext {
 
 // getTimeout returns the time until the deadline, or 0 if the context only has that of t itself.
 func (c *callerContext) getTimeout(t *tree) time.Duration {
-	if c.deadline.IsZero() || (t.localDeadline != nil && !c.deadline.Before(*t.localDeadline)) {
+	if c.deadline.IsZero() || (t.localDeadline != nil && !c.deadline.Before(t.localDeadline.time)) {
 		return 0
 	}
 	return max(time.Until(c.deadline), 1)

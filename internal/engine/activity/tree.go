@@ -57,7 +57,7 @@ type tree struct {
 	age, quiesce clock.Timestamp
 	// timeoutAt bounds the extension of quiesce. localDeadline is nil until a context reports it.
 	timeoutAt     clock.Timestamp
-	localDeadline *time.Time
+	localDeadline *localDeadline
 	timer         timer.Timer
 	// outputBytes is the size of the large outputs that have arrived and that no caller has received.
 	outputBytes int
