@@ -21,6 +21,8 @@ type codec[T any] struct {
 	decode func(data []byte, value *T) error
 	// canonicalize is nil if a value has only one encoding.
 	canonicalize nodeapi.Canonicalizer
+	// estimateMemory is nil for bytes, and for a type that decodes itself.
+	estimateMemory lossless.MemoryEstimator
 }
 
 type binaryValue interface {
@@ -46,6 +48,7 @@ func newCodec[T any]() codec[T] {
 				}
 				return lossless.CanonicalizeJSON[T](data, describesEarlierForms)
 			},
+			estimateMemory: lossless.NewJSONEstimator[T](),
 		}
 	case *[]byte:
 		return codec[T]{
@@ -58,11 +61,12 @@ func newCodec[T any]() codec[T] {
 		return result.addRoundTripCheck()
 	}
 	if result, ok := newMethodCodec[T](lossless.AppendProto, lossless.UnmarshalProto); ok {
-		result.canonicalize = result.reencodeValue
+		result.canonicalize, result.estimateMemory = result.reencodeValue, lossless.NewProtoEstimator[T]()
 		return result.addRoundTripCheck()
 	}
 	compiled := lossless.NewJSONCodec[T]()
-	return codec[T]{encode: compiled.AppendValue, decode: compiled.UnmarshalValue, canonicalize: lossless.CanonicalizeJSON[T]}.addJSONCheck()
+	return codec[T]{encode: compiled.AppendValue, decode: compiled.UnmarshalValue, canonicalize: lossless.CanonicalizeJSON[T],
+		estimateMemory: lossless.NewJSONEstimator[T]()}.addJSONCheck()
 }
 
 // addJSONCheck returns c with a decode that also calls the method CheckJSON of *T, if that exists.

@@ -94,7 +94,7 @@ func (p *Procedure[In, Out]) RegisterPublic(registry *Registry, body func(ctx co
 // If body returns an error or panics, its writes are undone and the caller receives an *Error. ctx
 // is cancelled when the activity is aborted or expires; context.Cause returns the *Error.
 func (p *Procedure[In, Out]) Register(registry *Registry, body func(ctx context.Context, tx *Tx, input In) (Out, error)) {
-	registry.addHandler(p.name, p.input.canonicalize, func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error) {
+	handle := func(ctx context.Context, tx Tx, arguments []byte) ([]byte, error) {
 		// All three escape to the heap, so they share one allocation.
 		frame := &struct {
 			tx     Tx
@@ -110,7 +110,8 @@ func (p *Procedure[In, Out]) Register(registry *Registry, body func(ctx context.
 		}
 		result, err := p.output.encode(nil, &frame.output)
 		return result, p.checkPayload("output", len(result), err)
-	})
+	}
+	registry.addHandler(p.name, nodeapi.Procedure[Tx]{Handle: handle, Canonicalize: p.input.canonicalize, EstimateMemory: p.input.estimateMemory})
 }
 
 // Call runs the procedure as a subtransaction of tx, at the shard that owns at, and waits for its

@@ -57,12 +57,12 @@ func (r *Registry) ReplicateCounters(prefixes ...string) {
 	r.policy.ReplicatedPrefixes = append(r.policy.ReplicatedPrefixes, prefixes...)
 }
 
-func (r *Registry) addHandler(name string, canonicalize nodeapi.Canonicalizer, handle nodeapi.Handler[Tx]) {
+func (r *Registry) addHandler(name string, procedure nodeapi.Procedure[Tx]) {
 	if _, exists := r.handlers[name]; exists {
 		panic(fmt.Sprintf("fencetx: procedure %q is already registered", name))
 	}
 	if r.handlers == nil {
 		r.handlers, r.policy.IsPublic = map[string]nodeapi.Procedure[Tx]{}, map[string]bool{}
 	}
-	r.handlers[name], r.policy.IsPublic[name] = nodeapi.Procedure[Tx]{Handle: handle, Canonicalize: canonicalize}, false
+	r.handlers[name], r.policy.IsPublic[name] = procedure, false
 }

@@ -18,6 +18,6 @@ if its transaction began at most 1 s before the shard's last large write. The sa
 
 **Tests.** `TestLargeWriteAfterSmallLockIsLimited` and `TestHighMemoryPressureBoundsLargeFirstWrites` failed without the fix.
 
-**Open: `large-commits-exceed-memory-limit`.** With 24 shards the sum of `max-shard-bytes` exceeds 70%, and A reaches 611 MiB during the commits.
+**[Fixed later](bug-138-requests-exceed-memory-limit.md).** With 24 shards the sum of `max-shard-bytes` exceeds 70%, and A reaches 611 MiB during the commits.
 Refusing large interactive transactions from 55% gave 429 MiB. It was not kept, because it lowers a documented limit.
-A bound on the memory of concurrent commits was not tried. `TestShardsOfOneNodeLeaveMemoryForCommits` is expected to fail. It checks the admitted bytes, not the resident memory.
+A bound on the memory of concurrent commits was not tried.

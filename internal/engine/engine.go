@@ -19,6 +19,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/health"
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/engine/placement"
 	"github.com/galloway-freight/fencetx/internal/network/link"
 	"github.com/galloway-freight/fencetx/internal/network/peers"
@@ -91,6 +92,8 @@ type Config struct {
 	Logger *slog.Logger
 	// GetMemoryPressure is called from any goroutine. It may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	// MemoryMeter bounds the node's memory budget. It may be nil.
+	MemoryMeter memorybudget.Meter
 	// IsDiskFull reports that the node's remaining space is needed to free some. It may be nil.
 	IsDiskFull func() bool
 	// HasSnapshotSpace is that of consensus.Config.

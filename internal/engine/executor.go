@@ -83,7 +83,7 @@ func (e *Engine) newExecutor(config *Config, index int, scheduler activity.Sched
 	*env = environment.Environment{Self: config.Self, Topology: config.Topology, Settings: config.Settings, Policy: config.Settings.GetPolicy(),
 		Logger: e.logger, Random: rand.NewChaCha8(seed), Clock: &clock.Clock{}, ReadWallClock: config.Clock.GetWall,
 		ReadMonotonicClock: config.Clock.GetMonotonic, Indexes: e.followerEnv.Indexes, CounterCopies: e.followerEnv.CounterCopies,
-		PlannedLosses: e.followerEnv.PlannedLosses, Retries: e.followerEnv.Retries, IsPortClosed: config.IsPortClosed,
+		PlannedLosses: e.followerEnv.PlannedLosses, Retries: e.followerEnv.Retries, IsPortClosed: config.IsPortClosed, Memory: e.followerEnv.Memory,
 		Propose: executor.addProposal, Fail: executor.reportFailure, GetMemoryPressure: config.GetMemoryPressure}
 	env.IsShardFull = e.isShardFull
 	env.Revocations = revocation.NewSet(env.Clock, groupCount, executor.handleRevocation)

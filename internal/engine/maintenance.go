@@ -20,7 +20,7 @@ func (e *Engine) runMaintenance() {
 
 // releaseMemory shrinks the followers' caches and the unsaved writes under memory pressure. A leader shrinks its own cache.
 func (e *Engine) releaseMemory() {
-	if e.followerEnv.ReadMemoryPressure() == protocol.MemoryNormal {
+	if e.GetMemoryPressure() == protocol.MemoryNormal {
 		return
 	}
 	e.host.ExpediteCheckpoints()
@@ -29,4 +29,9 @@ func (e *Engine) releaseMemory() {
 			m.shard.ReleaseMemory()
 		}
 	}
+}
+
+// GetMemoryPressure returns the result of Config.GetMemoryPressure, raised by the reservations for commits. It needs no mutex.
+func (e *Engine) GetMemoryPressure() protocol.MemoryPressure {
+	return e.followerEnv.ReadMemoryPressure()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/countercopy"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/network/peers"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
@@ -86,6 +87,7 @@ func (e *Engine) initFollowerEnvironment(config *Config) {
 	}
 	e.followerEnv = environment.Environment{
 		GetMemoryPressure: config.GetMemoryPressure,
+		Memory:            memorybudget.New(config.MemoryMeter),
 		Self:              config.Self,
 		Topology:          config.Topology,
 		Settings:          e.settings,

@@ -32,6 +32,8 @@ type Procedure[Tx any] struct {
 	Handle Handler[Tx]
 	// Canonicalize is nil if an input has only one encoding.
 	Canonicalize Canonicalizer
+	// EstimateMemory is nil if the application decodes the input, or nothing does.
+	EstimateMemory lossless.MemoryEstimator
 }
 
 // Canonicalizer returns the same bytes for all encodings of one input, with or without its fields that are zero.

@@ -42,6 +42,9 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 			if !exists {
 				return nil, protocol.NewUnknownProcedureError(name, "the coordinator's node")
 			}
+			if byteCount := estimateKeyedMemory(wrapped, arguments); byteCount > 0 {
+				return a.RunWithMemory(byteCount, func() ([]byte, error) { return keyedrun.RunProcedure(a, getLayout(), arguments, wrapped.Canonicalize) })
+			}
 			return keyedrun.RunProcedure(a, getLayout(), arguments, wrapped.Canonicalize)
 		},
 		idempotency.DeleteProcedure: func(a *activity.Activity, key []byte) ([]byte, error) {
@@ -59,11 +62,17 @@ func BindProcedures(registry *fencetx.Registry, getLayout func() *topology.Topol
 		},
 	}
 	for name, procedure := range handlers {
-		procedures[name] = func(a *activity.Activity, arguments []byte) ([]byte, error) {
+		run := func(a *activity.Activity, arguments []byte) ([]byte, error) {
 			if reference := a.NewReference(); reference != nil {
 				return procedure.Handle(reference.GetContext(), newActivityTx(reference, getLayout()), arguments)
 			}
 			return procedure.Handle(a.GetContext(), newActivityTx(a, getLayout()), arguments)
+		}
+		procedures[name] = func(a *activity.Activity, arguments []byte) ([]byte, error) {
+			if byteCount := estimateMemory(procedure, arguments, false); byteCount > 0 {
+				return a.RunWithMemory(byteCount, func() ([]byte, error) { return run(a, arguments) })
+			}
+			return run(a, arguments)
 		}
 	}
 	return procedures

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/galloway-freight/fencetx/internal/engine"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/resource"
 	"github.com/galloway-freight/fencetx/internal/server/heap"
@@ -27,15 +28,24 @@ func getMemoryPressure() protocol.MemoryPressure {
 	}
 }
 
+// memoryMeter implements memorybudget.Meter. Reservations end where protocol.MemoryCritical begins.
+type memoryMeter struct{}
+
+func (memoryMeter) GetFreeBytes() int64 {
+	return int64(resource.GetMemoryLimit()/100) * (criticalOccupancy - int64(heap.GetOccupancy()))
+}
+
+func (memoryMeter) RequestMeasurement() { heap.RequestMeasurement() }
+
 // checkMemory admits the requests of open transactions under any pressure, so that they can end.
-func checkMemory(kind protocol.RequestKind) *txerror.Error {
+func checkMemory(kind protocol.RequestKind, current *engine.Engine) *txerror.Error {
 	isNew := kind == protocol.RequestBegin || kind == protocol.RequestRun || kind == protocol.RequestRunSnapshot ||
 		kind == protocol.RequestReadFeed
-	if !isNew || !getMemoryPressure().RefusesTransaction(kind == protocol.RequestBegin) {
+	if !isNew || !current.GetMemoryPressure().RefusesTransaction(kind == protocol.RequestBegin) {
 		return nil
 	}
-	failure := txerror.New(txerror.Overloaded, "live data occupies %d%% of the node's memory limit of %d bytes",
-		heap.GetOccupancy(), resource.GetMemoryLimit())
+	failure := txerror.New(txerror.Overloaded, "the node is near its memory limit of %d bytes: live data occupies %d%%, and commits need more",
+		resource.GetMemoryLimit(), heap.GetOccupancy())
 	failure.RetryAfter = protocol.MemoryRetryDelay
 	return failure
 }

@@ -236,8 +236,9 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle, PrecedesGroup: s.bootstrapProcess.PrecedesGroup,
 		Send: s.transport.Send, GetQueuedBytes: s.transport.GetQueuedBytes, Wake: s.transport.Wake,
 		Procedures: allProcedures, Indexes: policy.Indexes, HasIndexTimeouts: true, ReplicatedPrefixes: policy.ReplicatedPrefixes,
-		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, HasAllIntroductions: s.transport.HasAllIntroductions,
-		IsPortClosed: s.transport.IsPortClosed, Disconnect: s.transport.Disconnect,
+		Logger: s.logger, OnTopology: s.handleTopology, GetMemoryPressure: getMemoryPressure, MemoryMeter: memoryMeter{},
+		HasAllIntroductions: s.transport.HasAllIntroductions,
+		IsPortClosed:        s.transport.IsPortClosed, Disconnect: s.transport.Disconnect,
 	}
 	if engineConfig.Tracer, err = s.openTracer(); err != nil {
 		return err
@@ -307,12 +308,12 @@ func (s *Server) closeResources() error {
 // Submit starts request. done runs exactly once, under an executor's mutex and possibly before Submit
 // returns, so it must neither block nor call the Server.
 func (s *Server) Submit(request *protocol.Request, done func(protocol.Response)) (ticket engine.Ticket) {
-	if err := checkMemory(request.Kind); err != nil {
+	current := s.getEngine()
+	if err := checkMemory(request.Kind, current); err != nil {
 		s.logger.Warn("a new transaction was refused", "error", err)
 		done(protocol.Response{Err: err, Age: request.Age})
 		return ticket
 	}
-	current := s.getEngine()
 	if current.IsStandby() {
 		reason := cmp.Or(s.lifecycle.GetState().DescribePhase(), "it is starting")
 		err := txerror.New(txerror.Unavailable, "node %s does not serve: %s", s.config.Name, reason)

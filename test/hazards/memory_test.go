@@ -1,23 +1,33 @@
 package hazards
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
+	"github.com/galloway-freight/fencetx/internal/procedurebinding"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
-func (s *scenario) commitBytes(name string, byteCount int) {
-	put := protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: name},
+func newLargePut(name string, byteCount int) protocol.Operation {
+	return protocol.Operation{Kind: protocol.OperationPut, Key: protocol.Key{Name: name},
 		Value: protocol.Value{Kind: protocol.ValueBytes, Bytes: make([]byte, byteCount)}}
+}
+
+func (s *scenario) commitBytes(name string, byteCount int) {
+	put := newLargePut(name, byteCount)
 	// The log counts compressed bytes.
 	_, _ = rand.NewChaCha8([32]byte{}).Read(put.Value.Bytes)
 	response := s.retryTransaction(stepTimeout, func(a *activity.Activity) error {
@@ -52,24 +62,154 @@ func TestMemoryPressureExpeditesCheckpoints(t *testing.T) {
 	}
 }
 
+// fixedMeter is a node whose live data never changes.
+type fixedMeter struct{ freeBytes int64 }
+
+func (m *fixedMeter) GetFreeBytes() int64 { return m.freeBytes }
+
+func (*fixedMeter) RequestMeasurement() {}
+
+func withFreeMemory(freeBytes int64) option {
+	return func(config *harness.Config) { config.MemoryMeter = &fixedMeter{freeBytes} }
+}
+
+// runSubtransactions returns how many of maxCount subtransactions of handle precede a refusal.
+func (s *scenario) runSubtransactions(handle protocol.Handle, maxCount int) int {
+	for count := range maxCount {
+		child := s.waitForResponse(s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: handle}))
+		if child.Err != nil {
+			s.requireSetup(child.Err.Code == txerror.Overloaded, "BeginChild failed: %v", child.Err)
+			return count
+		}
+		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: child.Handle})
+	}
+	return maxCount
+}
+
+func (s *scenario) beginHandle() protocol.Handle {
+	return s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+}
+
 // A transaction retains about 550 bytes for each finished subtransaction.
 func TestCriticalMemoryPressureRefusesSubtransactions(t *testing.T) {
-	const childCount = 2000
 	pressure := protocol.MemoryNormal
 	s := newScenario(t, func(config *harness.Config) {
 		config.GetMemoryPressure = func() protocol.MemoryPressure { return pressure }
 	})
-	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+	handle := s.beginHandle()
 	pressure = protocol.MemoryCritical
-	violation := fmt.Errorf("a transaction began %d subtransactions under MemoryCritical, expected a refusal", childCount)
-	for range childCount {
-		child := s.waitForResponse(s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: handle}))
-		if child.Err != nil {
-			s.requireSetup(child.Err.Code == txerror.Overloaded, "BeginChild failed: %v", child.Err)
-			violation = nil
-			break
-		}
-		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: child.Handle})
+	if count := s.runSubtransactions(handle, 2000); count != 16 {
+		t.Errorf("a transaction began %d subtransactions under MemoryCritical, expected 16", count)
 	}
-	knownbug.ExpectFailure(t, "subtransactions-exceed-memory-limit", violation)
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+}
+
+func TestSubtransactionsShareMemoryBudget(t *testing.T) {
+	const affordableCount, smallCount = 256, 255
+	s := newScenario(t, withFreeMemory(affordableCount*550))
+	for _, ending := range []protocol.RequestKind{protocol.RequestCommit, protocol.RequestAbort, protocol.RequestCommit} {
+		large := s.beginHandle()
+		largeCount, small := s.runSubtransactions(large, 2000), s.beginHandle()
+		if count := s.runSubtransactions(small, 2000); largeCount != affordableCount+smallCount || count != smallCount {
+			t.Fatalf("two transactions began %d and %d subtransactions, expected %d and %d", largeCount, count, affordableCount+smallCount, smallCount)
+		}
+		s.executeRequest(nodeA, protocol.Request{Kind: ending, Handle: large})
+		s.executeRequest(nodeA, protocol.Request{Kind: ending, Handle: small})
+		s.runFor(deliveryDelay)
+	}
+}
+
+// writeUntilRefusal returns how many large values handle writes, alternately at shardX and shardY.
+func (s *scenario) writeUntilRefusal(handle protocol.Handle, maxCount, valueBytes int) int {
+	for count := -2; count < maxCount; count++ {
+		put := newLargePut(fmt.Sprint(handle.Transaction, "/", count), valueBytes)
+		if count < 0 {
+			// The first lock at each shard is small.
+			put.Value.Bytes = put.Value.Bytes[:1]
+		}
+		request := protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: shardX + ident.GroupID(count&1), Operation: put}
+		if err := s.waitForResponse(s.submitRequest(nodeA, request)).Err; err != nil {
+			s.requireSetup(err.Code == txerror.Conflict && count >= 0, "write %d failed: %v", count, err)
+			return count
+		}
+	}
+	return maxCount
+}
+
+// A commit needs memory for the copies of its writes. The reservation ends with the transaction or the term.
+func TestShardsOfOneNodeLeaveMemoryForCommits(t *testing.T) {
+	const valueBytes, affordableCount = 64 << 10, 10
+	s := newScenario(t, withFreeMemory(2*affordableCount*valueBytes), withReplicas(shardY, nodeX, nodeP, nodeQ))
+	for _, endTransaction := range []func(protocol.Handle){
+		func(handle protocol.Handle) {
+			s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAbort, Handle: handle})
+		},
+		func(protocol.Handle) {
+			s.partitionNode(nodeX, nodeP, nodeQ)
+			s.runFor(3 * deadline)
+			s.restoreLinks()
+			s.waitUntilSettled()
+		},
+		func(protocol.Handle) {},
+	} {
+		handle := s.beginHandle()
+		if count := s.writeUntilRefusal(handle, 4*affordableCount, valueBytes); count != affordableCount {
+			t.Fatalf("two shards of one node admitted %d values, expected %d", count, affordableCount)
+		}
+		s.commitWriter(x, y)
+		endTransaction(handle)
+		s.runFor(deadline)
+	}
+}
+
+func TestDecodedInputsShareMemoryBudget(t *testing.T) {
+	type element struct{ Counters [16]int64 }
+	const elementCount, name = 20_000, "test.count_elements"
+	// The budget has room for one input, which decodes to 2.5 MB.
+	const freeBytes = 16 << 20
+	registry, startedCount, mayReturn := new(fencetx.Registry), 0, false
+	fencetx.NewProcedure[[]element, int](name).RegisterPublic(registry, func(ctx context.Context, tx *fencetx.Tx, input []element) (int, error) {
+		for startedCount++; !mayReturn; {
+			if _, err := tx.Get(ctx, fencetx.Key{Site: "X", Name: "x"}); !errors.Is(err, fencetx.ErrNotFound) {
+				return 0, err
+			}
+		}
+		return len(input), nil
+	})
+	s := newScenario(t, withFreeMemory(freeBytes), func(config *harness.Config) {
+		config.Topology.Sites[nodeX-1].Shards = []ident.GroupID{shardX}
+		config.Procedures = procedurebinding.BindProcedures(registry, func() *topology.Topology { return config.Topology })
+	})
+	submitInput := func(element string, count int) *harness.Call {
+		arguments := "[" + strings.Repeat(element+",", count-1) + element + "]"
+		return s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestRun, Procedure: name, Arguments: []byte(arguments)})
+	}
+	first := submitInput("{}", elementCount)
+	s.requireSetup(s.runUntil(stepTimeout, func() bool { return startedCount == 1 }), "the first input was not decoded")
+	second, padded := submitInput("{}", elementCount), submitInput("{}"+strings.Repeat(" ", 100), elementCount/20)
+	s.runFor(deliveryDelay)
+	mayReturn = true
+	if err := s.waitForResponse(second).Err; err == nil || err.Code != txerror.Overloaded || startedCount != 2 {
+		t.Errorf("the second input got %v and %d were decoded, expected Overloaded, and only the first and the padded one", err, startedCount)
+	}
+	for _, call := range []*harness.Call{first, padded} {
+		s.requireSetup(s.waitForResponse(call).Err == nil, "an admitted input has failed")
+	}
+	if err := s.waitForResponse(submitInput("{}", elementCount)).Err; err != nil {
+		t.Errorf("an input after the end of the others got %v", err)
+	}
+}
+
+// No reservation refuses the first write of a transaction, which the check of its Begin has admitted.
+func TestFirstWritesRaiseMemoryPressure(t *testing.T) {
+	s := newScenario(t, withFreeMemory(protocol.MaxValueBytes))
+	handle, node := s.beginHandle(), s.cluster.GetNode(nodeX)
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: shardX, Operation: newLargePut("first", protocol.MaxValueBytes)})
+	if s.runFor(deliveryDelay); node.GetEngine().GetMemoryPressure() != protocol.MemoryHigh {
+		t.Errorf("the pressure is %d without memory for the commit, expected MemoryHigh", node.GetEngine().GetMemoryPressure())
+	}
+	s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestCommit, Handle: handle})
+	if s.runFor(time.Second); node.GetEngine().GetMemoryPressure() != protocol.MemoryNormal {
+		t.Errorf("the pressure is %d after the commit, expected MemoryNormal", node.GetEngine().GetMemoryPressure())
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -37,12 +38,15 @@ type session struct {
 	hasSentResult bool
 	// begunAt is the local time of the transaction's Begin.
 	begunAt time.Duration
+	// memory is for the operationCount operations so far.
+	memory         memorybudget.Reservation
+	operationCount int64
 }
 
 func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
 	t := r.beginRoot(leader, request, request.Timeout, protocol.CallInteractive)
 	t.session = &session{principal: request.Principal, secret: r.newSecret(), begunAt: r.env.Clock.GetElapsed()}
-	t.session.token = r.newToken(t.id, t.session, 0)
+	t.session.token, t.session.memory.Budget = r.newToken(t.id, t.session, 0), r.env.Memory
 	t.observeStart("", request.TraceParent)
 	t.renewDeadline()
 	return protocol.Response{Handle: r.newHandle(t.id, t.session.token), Age: t.age,
@@ -161,6 +165,12 @@ func (r *Runtime) executeOnHandle(leader *coordinator.Leader, request *protocol.
 	if isOperation(request.Kind) && a.phase != phaseRunning {
 		a.refuseOperation(request, respond)
 		return nil
+	}
+	if isOperation(request.Kind) {
+		if err := t.reserveOperation(); err != nil {
+			respond(protocol.Response{Err: err})
+			return nil
+		}
 	}
 	switch request.Kind {
 	case protocol.RequestBeginChild:

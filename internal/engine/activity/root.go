@@ -290,6 +290,8 @@ func (t *root) releaseParticipants(except protocol.ParticipantFlags) {
 			t.runtime.oneShotCount--
 		}
 		defer t.freeMemory()
+	} else {
+		t.session.memory.Close()
 	}
 	if t.leader == nil {
 		return

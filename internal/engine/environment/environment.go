@@ -13,6 +13,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/engine/index"
 	"github.com/galloway-freight/fencetx/internal/engine/inspection"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/engine/stage"
 	"github.com/galloway-freight/fencetx/internal/network/link"
@@ -69,6 +70,8 @@ type Environment struct {
 	DrainDeadline time.Duration
 	// GetMemoryPressure may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	// Memory is shared by all executors, and never changes. It may be nil.
+	Memory *memorybudget.Budget
 	// IsShardFull reports that no majority of the shard's replicas has disk space for new data. It may be nil.
 	IsShardFull func(shard ident.GroupID) bool
 	// RunInBackground runs work, which may read the disk, without the executor's mutex, and then finish with it.
@@ -80,12 +83,15 @@ type Environment struct {
 	Stages   stage.Table
 }
 
-// ReadMemoryPressure returns the node's current level.
-func (e *Environment) ReadMemoryPressure() protocol.MemoryPressure {
-	if e.GetMemoryPressure == nil {
-		return protocol.MemoryNormal
+// ReadMemoryPressure returns the node's current level. It needs no mutex.
+func (e *Environment) ReadMemoryPressure() (pressure protocol.MemoryPressure) {
+	if e.GetMemoryPressure != nil {
+		pressure = e.GetMemoryPressure()
 	}
-	return e.GetMemoryPressure()
+	if e.Memory.IsOvercommitted() {
+		return max(pressure, protocol.MemoryHigh)
+	}
+	return pressure
 }
 
 // SendToLeader sends message to the last known leader of group.

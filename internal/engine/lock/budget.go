@@ -22,6 +22,10 @@ const pressureGracePeriod = time.Second
 // whose Begin raced with the pressure. The remaining memory is needed for commits.
 const maxExemptGrowthBytes = 2 * protocol.MaxValueBytes
 
+// A commit copies its writes to log entries, frames and the write sets of all replicas. A table reserves commitMemoryFactor
+// times its changes for that, in steps of commitMemoryStepBytes.
+const commitMemoryFactor, commitMemoryStepBytes = 2, 64 << 10
+
 var errMemoryFull = &txerror.Error{Code: txerror.Overloaded, RetryAfter: protocol.MemoryRetryDelay,
 	Message: "the shard takes no new transaction, because its node is near its memory limit"}
 
@@ -65,8 +69,13 @@ func (table *Table) ClearPools() {
 	table.groupPool = groupPool{}
 }
 
-// SetMemoryPressure records the pressure of the table's node at now.
+func (table *Table) getCommitMemoryBytes(addedBytes int) int64 {
+	return int64(commitMemoryFactor * (table.changedBytes + addedBytes) / commitMemoryStepBytes * commitMemoryStepBytes)
+}
+
+// SetMemoryPressure records the pressure of the table's node at now, and fits CommitMemory to the current changes.
 func (table *Table) SetMemoryPressure(pressure protocol.MemoryPressure, now clock.Timestamp) {
+	table.CommitMemory.Resize(table.getCommitMemoryBytes(0))
 	maxBytes := table.changedBytes + maxExemptGrowthBytes
 	if table.MemoryPressure < protocol.MemoryHigh {
 		table.maxExemptAge, table.maxExemptBytes = now.Add(pressureGracePeriod), maxBytes
@@ -99,7 +108,8 @@ func (table *Table) checkLimits(t *Transaction, valueBytes int) *txerror.Error {
 		// A repeat of the operation alone could wait for ever for others that do the same.
 		return txerror.New(txerror.Conflict, "the transactions at one shard have %d locks of %d bytes, and its limits are %d and %d",
 			table.holderCount, table.changedBytes, table.Limits.MaxLocks, table.Limits.MaxBytes)
-	case table.MemoryPressure == protocol.MemoryCritical:
+	case table.MemoryPressure == protocol.MemoryCritical,
+		int(t.changedBytes)+valueBytes > maxSmallBytes && !table.CommitMemory.TryResize(table.getCommitMemoryBytes(valueBytes)):
 		return txerror.New(txerror.Conflict, "transaction has %d locks of %d bytes at a shard whose node is near its memory limit",
 			len(t.holders), t.changedBytes)
 	default:

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/invariant"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -17,6 +18,8 @@ type Table struct {
 	// The owner sets Limits and MemoryPressure.
 	Limits         protocol.ShardLimits
 	MemoryPressure protocol.MemoryPressure
+	// CommitMemory is for the commits of the table's transactions. The owner initializes and closes it.
+	CommitMemory memorybudget.Reservation
 	// IsDiskFull refuses new data. The owner sets it.
 	IsDiskFull bool
 	// maxExemptAge is the last Transaction.Age that precedes the current MemoryPressure.

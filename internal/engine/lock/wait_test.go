@@ -1,12 +1,10 @@
 package lock
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -230,29 +228,6 @@ func TestHighMemoryPressureBoundsLargeFirstWrites(t *testing.T) {
 	requireFirstWrite(maxSmallBytes+1, nil)
 	requireFirstWrite(maxSmallBytes+1, errMemoryFull)
 	requireFirstWrite(maxSmallBytes, nil)
-}
-
-// Concurrent commits of large writes fit within the memory limit from 55% of it, but not from 70%.
-func TestShardsOfOneNodeLeaveMemoryForCommits(t *testing.T) {
-	const shardCount, memoryLimitBytes = 24, 512 << 20
-	const maxGrowthBytes = memoryLimitBytes / 100 * (70 - 55)
-	largePut, admittedBytes := newBytesPut(protocol.MaxValueBytes), 0
-	for range shardCount {
-		f, transaction := newFixture(t, 0), newTransaction(1)
-		f.table.Limits.MaxBytes, transaction.IsInteractive = protocol.MaxShardBytes, true
-		f.requireResult(f.submitOperation(transaction, "", newBytesPut(1)), succeeded)
-		f.table.SetMemoryPressure(protocol.MemoryHigh, 100)
-		for range 4 {
-			if access := (Access{Transaction: transaction, Record: new(Record), Operation: largePut}); f.table.Try(&access) && access.Err == nil {
-				admittedBytes += protocol.MaxValueBytes
-			}
-		}
-	}
-	var violation error
-	if admittedBytes >= maxGrowthBytes {
-		violation = fmt.Errorf("%d shards admitted %d bytes under MemoryHigh, expected less than %d", shardCount, admittedBytes, maxGrowthBytes)
-	}
-	knownbug.ExpectFailure(t, "large-commits-exceed-memory-limit", violation)
 }
 
 func TestMemoryPressureRefusesOnlyNewTransactions(t *testing.T) {

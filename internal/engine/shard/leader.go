@@ -10,6 +10,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/container/txmap"
 	"github.com/galloway-freight/fencetx/internal/engine/environment"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/engine/replication"
 	"github.com/galloway-freight/fencetx/internal/engine/revocation"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -139,6 +140,7 @@ func newLeader(replica *Replica, term uint64) *Leader {
 	l.table.Budget.Limit, l.roundBudget.Limit = env.Settings.StepBudget, env.Settings.StepBudget
 	l.table.ShardName = l.getName()
 	l.table.Limits = env.Settings.ShardLimits
+	l.table.CommitMemory = memorybudget.Reservation{Budget: env.Memory, IsForCommits: true}
 	l.table.Scarcity = lock.ScarcityConfig{Epochs: env.Settings.GetEpochs(), MinProbedDecreases: env.Settings.MinProbedDecreases, Report: l.reportScarcity}
 	l.table.IsExpired, l.table.IsBelowPendingFloor = l.isExpired, l.isBelowPendingFloor
 	l.continuePredecessor()
@@ -260,6 +262,7 @@ func (l *Leader) endTerm() {
 	for _, o := range l.originList {
 		o.stopTimers()
 	}
+	l.table.CommitMemory.Close()
 }
 
 // waitDurable calls wait.waiter once canAcknowledge is true for wait.batch.

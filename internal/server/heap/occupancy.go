@@ -18,7 +18,13 @@ const (
 	recheckInterval = time.Second
 )
 
-var occupancy atomic.Uint64
+var (
+	occupancy              atomic.Uint64
+	isMeasurementRequested atomic.Bool
+)
+
+// RequestMeasurement makes GetOccupancy current within about recheckInterval, also below HighOccupancy.
+func RequestMeasurement() { isMeasurementRequested.Store(true) }
 
 // GetOccupancy returns the live heap and the stacks as a percentage of the memory limit. It is 0 without Tune.
 func GetOccupancy() uint64 { return occupancy.Load() }
@@ -38,7 +44,7 @@ func measureOccupancy(ctx context.Context) {
 		occupancy.Store(100 * (samples[0].Value.Uint64() + samples[1].Value.Uint64()) / max(resource.GetMemoryLimit(), 1))
 		if samples[2].Value.Uint64() != cycleCount {
 			cycleCount, collectedAt = samples[2].Value.Uint64(), time.Now()
-		} else if GetOccupancy() >= HighOccupancy && time.Since(collectedAt) >= recheckInterval {
+		} else if time.Since(collectedAt) >= recheckInterval && (isMeasurementRequested.Swap(false) || GetOccupancy() >= HighOccupancy) {
 			runtime.GC()
 		}
 		select {

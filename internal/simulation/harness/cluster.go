@@ -19,6 +19,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -48,8 +49,9 @@ type Config struct {
 	DrawExecutorCount func(*rand.Rand) int
 	// TaskLatency is the maximum delay before a runnable task or node loop runs.
 	TaskLatency time.Duration
-	// GetMemoryPressure is that of engine.Config. It may be nil.
+	// GetMemoryPressure and MemoryMeter are those of engine.Config. They may be nil.
 	GetMemoryPressure func() protocol.MemoryPressure
+	MemoryMeter       memorybudget.Meter
 	// IsDiskFull is the engine.Config.IsDiskFull of each node. It may be nil.
 	IsDiskFull func(node ident.NodeID) bool
 	// OnCommit is the engines' engine.Config.OnCommit. It may be nil.

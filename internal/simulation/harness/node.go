@@ -140,7 +140,7 @@ func (n *Node) startEngine(lifecycle *generation.Lifecycle, bootstrapProcess *bo
 	}
 	config.GetLoopBusyTime = func() time.Duration { return n.loopBusyTime }
 	config.IsPortClosed, config.ProcessorCount = n.isPortClosed, c.config.ProcessorCount
-	config.GetMemoryPressure = c.config.GetMemoryPressure
+	config.GetMemoryPressure, config.MemoryMeter = c.config.GetMemoryPressure, c.config.MemoryMeter
 	config.IsDiskFull = func() bool { return c.config.IsDiskFull != nil && c.config.IsDiskFull(config.Self) }
 	config.Disconnect, config.OnRelayPlan = p.closeConnection, p.recordRelayPlan
 	n.knownNodeCount, config.HasAllIntroductions = len(n.topology.Nodes), p.hasAllIntroductions
