@@ -33,6 +33,13 @@ type packet struct {
 
 func (p packet) getKind() messageKind { return messageKind(p.payload[1]) }
 
+// getGroup requires a message of a group.
+func (p packet) getGroup() ident.GroupID {
+	r := &wire.Reader{Data: p.payload[2:]}
+	r.GetFixed()
+	return ident.GroupID(r.GetUint32())
+}
+
 // decodeRaft returns nil unless p is a Raft message.
 func (p packet) decodeRaft() *raftpb.Message {
 	if p.getKind() != kindRaft {

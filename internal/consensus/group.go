@@ -98,8 +98,8 @@ type member struct {
 	// firstVersion is that of the descriptor with which this replica learned of the member. A message of an
 	// earlier version may be from or for a replica that has since been deleted.
 	firstVersion uint64
-	// isEligible and isRecovered are the flags of the member's last message.
-	isEligible, isRecovered bool
+	// These are the flags of the member's last message.
+	isEligible, isRecovered, isCatchingUp bool
 	// isAckUrgent is the flagUrgent of the member's last append.
 	isAckUrgent bool
 	// receivedAt is the time of the member's last message of any kind.

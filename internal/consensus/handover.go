@@ -19,6 +19,10 @@ const (
 	dampingResetTimeouts = 100
 )
 
+// maxCatchUpTimeouts is the number of election timeouts after a node's start for which its catch-up postpones the return
+// of its leaderships. One replica that cannot catch up must not keep the others away for ever.
+const maxCatchUpTimeouts = 100
+
 // yieldTimeouts is the number of election timeouts for which YieldLeadership lasts.
 const yieldTimeouts = 10
 
@@ -79,6 +83,13 @@ func (g *group) findRequestedSuccessor() *member {
 
 func (h *Host) isSlow(node ident.NodeID) bool { return h.config.IsSlow != nil && h.config.IsSlow(node) }
 
+// hasLaggingReplica reports that a voter of a recently started node is copying what it has missed. That takes the node's
+// links and processors, so the requests of a group that it led meanwhile would queue behind the copies.
+func (h *Host) hasLaggingReplica() bool {
+	return h.now < maxCatchUpTimeouts*h.config.ElectionTimeout &&
+		slices.ContainsFunc(h.groups, func(g *group) bool { return g.leader != 0 && g.isVoter() && !g.recovery.IsComplete() })
+}
+
 func (g *group) isHeld() bool { return g.host.config.IsHeld != nil && g.host.config.IsHeld(g.id) }
 
 func (g *group) isYielding() bool { return g.host.isDraining || g.host.now < g.yieldUntil }
@@ -137,7 +148,7 @@ func (g *group) planHandover() {
 	if h.now-state.startedAt > dampingResetTimeouts*h.config.ElectionTimeout {
 		state.dampingShift = 0
 	}
-	isHome := successor.rank == 0 && !h.isSlow(successor.peer.id) && !g.isHeld()
+	isHome := successor.rank == 0 && !successor.isCatchingUp && !h.isSlow(successor.peer.id) && !g.isHeld()
 	if isLeaving || isHome && h.now-successor.ineligibleAt >= minEligibleTimeouts*h.config.ElectionTimeout<<state.dampingShift {
 		state.target = successor
 	}

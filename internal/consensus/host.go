@@ -40,6 +40,8 @@ type Host struct {
 	// incarnation distinguishes this process from every earlier one of the node.
 	incarnation  uint64
 	incarnations incarnationLog
+	// isCatchingUp is the result of hasLaggingReplica at the last tick.
+	isCatchingUp bool
 	// now is the sum of the capped elapsed times.
 	now, nextTickAt time.Duration
 	nodeRecord      nodeRecord
@@ -181,6 +183,7 @@ func (h *Host) Advance(elapsed time.Duration) error {
 	isTick := h.now >= h.nextTickAt
 	if isTick {
 		h.nextTickAt = h.now + h.config.HeartbeatInterval/ticksPerHeartbeat
+		h.isCatchingUp = h.hasLaggingReplica()
 		h.checkDamage()
 		h.advanceDirectory()
 		h.advanceDigests()

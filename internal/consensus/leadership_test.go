@@ -70,6 +70,31 @@ func TestElectionSucceedsWithSlowLinks(t *testing.T) {
 	requireEqual(t, "committed proposals", len(c.histories[0].proposals), 1)
 }
 
+// Node 1 is the preferred leader of group 1, and gets no entries of group 2.
+func TestLeadershipReturnsOnceTheNodeHasCaughtUp(t *testing.T) {
+	for name, isCatchUpBlocked := range map[string]bool{"catch-up ends": false, "catch-up is blocked": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 3, 2, Config{})
+			c.waitUntilSettled()
+			c.crashNode(1)
+			c.waitForLeader(2, 3)
+			c.proposeEntry(c.getNode(2), 1)
+			c.runFor(time.Second)
+			c.capturePackets(func(p packet) bool { return p.to == 1 && p.hasType(raftpb.MsgApp) && p.getGroup() == 2 })
+			c.startNode(1)
+			c.waitUntil("group 1 is recovered", func() bool { return c.getStatus(1).IsRecovered })
+			c.requireNoLeader(5*time.Second, 1)
+			requireEqual(t, "group 2 is recovered", c.getNode(1).host.GetStatus()[1].IsRecovered, false)
+			if isCatchUpBlocked {
+				c.runFor(maxCatchUpTimeouts*c.getNode(1).host.config.ElectionTimeout - 5*time.Second)
+			} else {
+				c.filter = nil
+			}
+			requireAtMost(t, "time until the return", c.waitUntil("node 1 leads", func() bool { return c.getMachine(1).leaderTerm != 0 }), 2*time.Second)
+		})
+	}
+}
+
 func TestLeadershipReturnsAfterPrepareHandover(t *testing.T) {
 	c := newSettledCluster(t, Config{})
 	c.crashNode(1)

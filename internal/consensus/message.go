@@ -58,6 +58,8 @@ const (
 	flagRecovered
 	// flagDamaged reports that the sender needs a snapshot to replace its checkpoint.
 	flagDamaged
+	// flagCatchingUp has the sender's Host.isCatchingUp.
+	flagCatchingUp
 )
 
 const (

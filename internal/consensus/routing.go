@@ -47,7 +47,7 @@ func (g *group) handleMessage(m *member, kind messageKind, r *wire.Reader) {
 
 // handleRaftMessage also drops the messages on which the library would panic.
 func (g *group) handleRaftMessage(m *member, message *raftpb.Message, flags raftFlags) {
-	m.isEligible, m.isRecovered = flags&flagEligible != 0, flags&flagRecovered != 0
+	m.isEligible, m.isRecovered, m.isCatchingUp = flags&flagEligible != 0, flags&flagRecovered != 0, flags&flagCatchingUp != 0
 	g.trackRepair(m, flags&flagDamaged != 0)
 	messageType := message.GetType()
 	if messageType != raftpb.MsgApp && messageType != raftpb.MsgAppResp {
@@ -174,6 +174,9 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 	}
 	if g.recovery.IsComplete() && g.mayCampaign() {
 		flags |= flagEligible
+	}
+	if g.host.isCatchingUp {
+		flags |= flagCatchingUp
 	}
 	encodeRaftMessage(g.beginMessage(m, kindRaft), message, flags)
 	switch {
