@@ -495,6 +495,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)
+- [A restarted node led before it was ready](bug-restarted-node-leads-early.md)
 - [A node that paused while it ran `recover` froze the next generation](bug-resumed-command-freezes-cluster.md)
 - [A few requests took over 3 s after a kill at the peak rate](bug-revocation-limit-at-peak.md)
 - [A distant node kept accepting a revoked token](bug-revocation-misses-a-distant-node.md)

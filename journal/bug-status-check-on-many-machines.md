@@ -20,6 +20,12 @@ No cause counts once its current delay is below 10 ms. `status` still lists ever
 | Count only shards' leaders | A coordinator stays on a slow node, and every fresh quote waits for its closed timestamp. |
 | Count a node that has been slow for a minute | Some hosts withhold a processor for the whole run, and a short episode at a leader does harm. |
 
+## A second cause
+
+In a rehearsal on 48 machines, the check passed 8 s after an overload and failed again at 11 s: one shard was returning to its first replica, and so had no leader. `status` even printed the advice for a recovery.
+If all nodes answer and at most 64 have a replica without a leader, the called node now asks those again after 300 ms. A group that still has none fails the check, as before, and `status` then takes that much longer.
+`TestHandoverDuringTheGatherDegradesNoCluster` failed without that.
+
 ## Cost
 
 The check no longer fails for a slow processor on a machine that has only followers. In a cluster with up to three machines a site, each machine leads a coordinator, so only the hold time changes there.

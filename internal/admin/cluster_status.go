@@ -55,6 +55,9 @@ func GatherClusterStatus(ctx context.Context, cluster Cluster) *adminv1.ClusterS
 			result.UnreachableSites = append(result.UnreachableSites, site.Name)
 		}
 	}
+	if len(result.UnreachableNodes) == 0 {
+		recheckLeaders(ctx, cluster, result.Nodes)
+	}
 	summarizeNodes(result, layout)
 	for _, node := range slices.Concat(result.Nodes, fetchRemovedNodes(ctx, cluster, result.Nodes)) {
 		AddDirectoryProblems(result, node.GetDirectory())

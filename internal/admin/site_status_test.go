@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
 	"github.com/galloway-freight/fencetx/internal/cluster/config"
@@ -98,6 +99,45 @@ func TestGatherAsksTheNodesOfALargeSiteOnlyIfItsDelegateFails(t *testing.T) {
 				len(status.Nodes), len(status.UnreachableNodes), status.Counters.Commits, 3*nodeCount, nodeCount)
 		}
 	})
+}
+
+// electingNode knows no leader of its replicas before electedAt.
+type electingNode struct {
+	fakeNode
+	cluster   *Cluster
+	electedAt time.Time
+}
+
+func (n electingNode) GetNodeStatus(context.Context, *connect.Request[adminv1.GetNodeStatusRequest]) (*connect.Response[adminv1.GetNodeStatusResponse], error) {
+	layout, status := n.cluster.GetTopology(), proto.CloneOf(n.status)
+	status.Instance, status.IsReady = "1", true
+	for _, group := range layout.ListHostedGroups(layout.FindNode(status.Name).ID) {
+		replica := &adminv1.ReplicaStatus{GroupId: uint32(group.ID), IsRecovered: true, Leader: layout.GetNode(group.Replicas[0]).Name}
+		if group.ID == 1 && time.Now().Before(n.electedAt) {
+			replica.Leader, status.IsReady = "", false
+		}
+		status.Replicas = append(status.Replicas, replica)
+	}
+	return connect.NewResponse(&adminv1.GetNodeStatusResponse{Status: status}), nil
+}
+
+func TestHandoverDuringTheGatherDegradesNoCluster(t *testing.T) {
+	for _, test := range []struct {
+		leaderlessTime, maxDuration time.Duration
+		isHealthy                   bool
+	}{{0, 0, true}, {100 * time.Millisecond, time.Second, true}, {time.Second, time.Second, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			var cluster Cluster
+			start := time.Now()
+			buildFakeSites(t, &cluster, 5, 3, func(_, _ int, node fakeNode) adminv1.AdminServiceHandler {
+				return electingNode{node, &cluster, start.Add(test.leaderlessTime)}
+			})
+			status := GatherClusterStatus(t.Context(), cluster)
+			if status.IsHealthy != test.isHealthy || (len(status.LeaderlessGroups) == 0) != test.isHealthy || time.Since(start) > test.maxDuration {
+				t.Errorf("%+v: healthy = %t with the leaderless groups %v after %v", test, status.IsHealthy, status.LeaderlessGroups, time.Since(start))
+			}
+		})
+	}
 }
 
 // The first site is silent, the second has only its last node, and each other has lost its first machine.
