@@ -28,6 +28,7 @@ Only `write`, `open`, `link`, `rename` and `mkdir` are repeated. A failed sync s
 | A reserve as an unlinked file | Rejected. It is gone when a stopped node's disk fills. |
 | Check only in the lock table | The first version. Real bookings still committed, because they use slots. |
 | The usual checkpoints | The first version. Refused bookings wrote about 4 MB/s of padded frames, and the log exhausted a 100 MiB volume within 5 s. A full disk now takes a checkpoint after 2 MiB of log. |
+| Drop a snapshot's chunks until the transfer expires | The first version. Each attempt filled the disk again, and Pebble kept the abandoned tables of level 0, so the replica did not return even after `discard`. The receiver now waits for a quarter more space than failed, and the store compacts each deleted range. |
 | A reserve as large as the node's files | It took 128 MiB of a 604 MiB disk. It now has at most 32 MiB and 3%. |
 
 ## Results

@@ -20,9 +20,18 @@ func TestLogFillsFullDisk(t *testing.T) {
 
 func TestSnapshotFillsTheDisk(t *testing.T) {
 	c := newClusterWithLaggingFollower(t)
-	hasSpace, appliedCount := false, c.getMachine(3).appliedCount
-	c.getNode(3).host.config.HasSnapshotSpace = func(int) bool { return hasSpace }
+	const availableBytes = 5000
+	hasSpace, appliedCount, g := false, c.getMachine(3).appliedCount, c.getGroup(3)
+	g.host.config.HasSnapshotSpace = func(byteCount int) bool {
+		if g.inbound != nil {
+			byteCount = g.inbound.receivedBytes
+		}
+		return hasSpace || byteCount < availableBytes
+	}
 	c.runFor(5 * time.Second)
+	firstTransfer := g.lastTransferID
+	c.runFor(20 * time.Second)
+	requireEqual(t, "a transfer has stayed or started again", g.inbound != nil || g.lastTransferID != firstTransfer, false)
 	requireEqual(t, "applied proposals without space", c.getMachine(3).appliedCount, appliedCount)
 	c.commitProposals(1, 1)
 	hasSpace = true

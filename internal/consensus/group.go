@@ -89,6 +89,7 @@ type group struct {
 	digestState
 	inbound        *inboundSnapshot
 	lastTransferID transferID
+	spaceShortage  spaceShortage
 }
 
 // member is another replica of a group.

@@ -28,6 +28,7 @@ type inboundSnapshot struct {
 	isRepair bool
 	// The chunks from durableCount to receivedCount are in batches, and then in chunks.
 	durableCount, receivedCount uint64
+	receivedBytes               int
 	batches                     []chunkBatch
 	chunks                      [][]byte
 	lastKey                     []byte
@@ -35,6 +36,15 @@ type inboundSnapshot struct {
 	// installed is the manifest in the batch of the final chunk, or nil before that chunk.
 	installed *manifest
 }
+
+// spaceShortage follows a transfer that did not fit. Until expiry, another starts only if the disk has byteCount bytes for it.
+type spaceShortage struct {
+	byteCount int
+	expiry    time.Duration
+}
+
+// spaceShortageLifetime allows for a group whose data shrinks.
+const spaceShortageLifetime = 5 * time.Minute
 
 // chunkBatch completes the first chunkCount chunks.
 type chunkBatch struct {
@@ -94,7 +104,8 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 			g.acknowledgeSnapshot(m, id, last)
 			return
 		}
-		if number == 0 && id.isAfter(g.lastTransferID) {
+		mayFit := g.host.now >= g.spaceShortage.expiry || g.hasSnapshotSpace(g.spaceShortage.byteCount)
+		if number == 0 && id.isAfter(g.lastTransferID) && mayFit {
 			g.discardInboundSnapshot()
 			g.inbound, g.lastTransferID = &inboundSnapshot{sender: m, id: id, last: last, isRepair: isRepair}, id
 		}
@@ -104,7 +115,9 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 		return
 	}
 	if s.installed == nil && !g.hasSnapshotSpace(int(s.receivedCount-s.durableCount+1)*len(chunk)) {
-		// The transfer expires, which frees its space, and the sender repeats it.
+		g.logger.Warn("the disk has no space for a snapshot", "received_bytes", s.receivedBytes)
+		g.spaceShortage = spaceShortage{byteCount: s.receivedBytes + s.receivedBytes/4 + len(chunk), expiry: g.host.now + spaceShortageLifetime}
+		g.discardInboundSnapshot()
 		return
 	}
 	s.lastReceivedAt = g.host.now
@@ -128,6 +141,7 @@ func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {
 	}
 	s.chunks = append(s.chunks, chunk)
 	s.receivedCount++
+	s.receivedBytes += len(chunk)
 	batch := storage.Batch{DeferredWrites: iterateWithKeyPrefix(iteratePairs(s.chunks), getGenerationPrefix(g.id, generation))}
 	if isFinal {
 		// From here on a restart may load the snapshot, so the log must not change until it is durable.

@@ -261,3 +261,19 @@ func TestSetAsideReplicaFillsTheDisk(t *testing.T) {
 		}))
 	})
 }
+
+// The first deletion keeps the later tables in level 0, as in the repeated transfer of a snapshot.
+func TestDeletedRangeKeepsItsSpace(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		deletion := []storage.KeyRange{getRange("a")}
+		for range 8 {
+			f.commitBatch(generateBatch("a", valueBytes))
+		}
+		availableBytes := f.fs.getAvailable()
+		f.commitBatch(storage.Batch{DeleteRanges: deletion, Writes: generateBatch("a", 8*mebibyte).Writes})
+		f.commitBatch(storage.Batch{DeleteRanges: deletion})
+		if actual := f.fs.getAvailable(); actual < availableBytes-mebibyte {
+			f.t.Errorf("%d bytes are available after the deletion, expected about %d", actual, availableBytes)
+		}
+	})
+}

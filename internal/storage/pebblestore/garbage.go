@@ -29,6 +29,22 @@ func (s *Store) ReportGarbage(keyRange storage.KeyRange, byteCount int) {
 	s.wakeWriter()
 }
 
+// measureDeletions returns the function that reports the contents of keyRanges as garbage, once they are deleted. Pebble
+// itself drops only the tables of lower levels than the deletion's.
+func (s *Store) measureDeletions(keyRanges []storage.KeyRange) (report func()) {
+	sizes := map[garbageRange]int{}
+	for _, keyRange := range keyRanges {
+		if byteCount, err := s.EstimateBytes(keyRange); err == nil && byteCount >= minGarbageBytes {
+			sizes[garbageRange{string(keyRange.Lower), string(keyRange.Upper)}] = byteCount
+		}
+	}
+	return func() {
+		for deleted, byteCount := range sizes {
+			s.ReportGarbage(storage.KeyRange{Lower: []byte(deleted.lower), Upper: []byte(deleted.upper)}, byteCount)
+		}
+	}
+}
+
 // garbageCompaction is a running compaction of one garbageRange. The background goroutine owns it.
 type garbageCompaction struct {
 	cancel   context.CancelFunc

@@ -326,6 +326,7 @@ func (s *Store) ingestQueue() error {
 			return s.advanceGarbageCompaction()
 		}
 		s.options.BeforeWrite()
+		reportDeletions := s.measureDeletions(batch.DeleteRanges)
 		// manifestFS reports a failed write of the manifest only as the store's failure.
 		if err := cmp.Or(s.ingestBatch(&batch), s.getFailure()); err != nil {
 			return err
@@ -335,6 +336,7 @@ func (s *Store) ingestQueue() error {
 				return err
 			}
 		}
+		reportDeletions()
 		s.durable.Add(1)
 		s.options.OnDurable()
 	}
