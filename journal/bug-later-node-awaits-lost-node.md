@@ -12,6 +12,8 @@ From there it is a node with the plan and an old disk, which the rule of the ret
 | The list in every answer | Not built. With 1,000 lost nodes, each of thousands of answers would have 2 KB more. |
 | Give a joining node the whole plan | Not built. It would also cure the gaps from timestamp 0, but a plan has megabytes, and its tokens and creators are not for that node. |
 
-**What remains.** In a large cluster only the voters and the fixed witnesses get a direct query. If all of them have joined later and none has learned the list, the leader still waits, and `recover --apply` continues it.
+**Large clusters.** Above 128 nodes only linked nodes got a direct query. If all of them had joined later too, the leader still waited.
+After each pass of its sweep it now also asks four random nodes, which needs no new message. A flag in the forwarded query was not built, because each answer of a pass would carry the list.
+If only a few of thousands of nodes have the plan, the search takes minutes.
 
-**Tests.** `TestLaterNodeAwaitsLostNode`, which failed before, and `TestLaterNodeOmitsReturnedNode`, each with a mutant.
+**Tests.** `TestLaterNodeAwaitsLostNode`, which failed before, `TestLaterNodeOmitsReturnedNode` and `TestLargeClusterAwaitsLostNode`, each with a mutant.

@@ -2,13 +2,16 @@ package hazards
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/cluster/recovery"
 	"github.com/galloway-freight/fencetx/internal/engine/lossdetection"
+	"github.com/galloway-freight/fencetx/internal/network/peers"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/simulation/harness"
 	"github.com/galloway-freight/fencetx/internal/storage/memdisk"
 )
 
@@ -224,6 +227,42 @@ func TestLaterNodeAwaitsLostNode(t *testing.T) {
 	s := newLossScenario(t)
 	s.recoverAndReplaceMembers()
 	s.restartNodes(lossMembers...)
+	if !s.runUntil(progressTimeout, func() bool { return slices.ContainsFunc(lossMembers, s.isServing) }) {
+		t.Fatal("the shard waits for Q, which the recovery has given up")
+	}
+}
+
+// In a large cluster, a leader asks most nodes through forwarders. Here only such nodes have the plan.
+func TestLargeClusterAwaitsLostNode(t *testing.T) {
+	const nodeCount, fixedWitnessCount, forwarderCount = peers.MaxFullMeshNodes + 1, 5, 8
+	var spareNodes []string
+	for index := range nodeCount - int(nodeQ) {
+		spareNodes = append(spareNodes, fmt.Sprint("spare-", index))
+	}
+	layout := buildTopology(t, spareNodes...)
+	s := newScenario(t, func(config *harness.Config) { config.Topology = layout }, withFixedPlacement, withReplicas(shardX, lossMembers...))
+	s.crashNode(nodeQ)
+	s.recoverAt(nodeA)
+	s.commitWriter(x)
+	voters, linkedNodes := []ident.NodeID{nodeA, nodeB, nodeX, nodeY, nodeZ, nodeP}, []ident.NodeID{}
+	for index := range ident.NodeID(forwarderCount) {
+		linkedNodes = append(linkedNodes, nodeQ+1+index)
+	}
+	for _, voter := range voters {
+		linkedNodes = append(linkedNodes, layout.ListOverlayPeers(voter)...)
+		for index := range fixedWitnessCount {
+			linkedNodes = append(linkedNodes, voter+ident.NodeID((index+1)*nodeCount/(fixedWitnessCount+1)))
+		}
+	}
+	linkedNodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(linkedNodes))), func(node ident.NodeID) bool { return node <= nodeQ })
+	s.wipeDisks(linkedNodes...)
+	for _, member := range lossMembers {
+		s.wipeDisks(member)
+		s.runFor(stepTimeout)
+	}
+	s.wipeDisks(nodeA, nodeB, nodeP)
+	s.runFor(stepTimeout)
+	s.restartNodes(append(voters, linkedNodes...)...)
 	if !s.runUntil(progressTimeout, func() bool { return slices.ContainsFunc(lossMembers, s.isServing) }) {
 		t.Fatal("the shard waits for Q, which the recovery has given up")
 	}

@@ -120,6 +120,8 @@ type querySweep struct {
 	startsAt time.Duration
 	// passCount is the number of finished passes.
 	passCount int
+	// hasSearchedNodes reports that searchLostNodes has drawn its nodes since the last pass.
+	hasSearchedNodes bool
 }
 
 // needsForwarding reports whether the leader asks all nodes of a large cluster, so that unanswered is in ascending order.

@@ -66,6 +66,8 @@ type leadership struct {
 	// absentNodes has the nodes that the leader's node and each witness that has answered have stored as absent.
 	absentNodes []ident.NodeID
 	sweep       querySweep
+	// searchedNodes has the nodes that searchLostNodes asks.
+	searchedNodes []ident.NodeID
 	// hasContinuousPeer reports a messageContinuity.
 	hasContinuousPeer bool
 	// founders has the other voters that have sent a messageFounder.
@@ -290,6 +292,7 @@ func (g *Guard) handleEvidence(witness ident.NodeID, nonce uint32, evidence Evid
 func (g *Guard) sendQueries() {
 	if g.needsForwarding() {
 		g.advanceSweep()
+		g.searchLostNodes()
 		return
 	}
 	// The offset spreads the queries of different leaders, and lets no silent nodes hide the others.

@@ -15,6 +15,9 @@ import (
 // A node that has joined the generation later lacks the plan, and asks for its lost nodes with its first queries. It then
 // knows as much as a node with the plan and an old disk, and asks every witness again.
 
+// searchedNodeCount is the number of random nodes that a leader asks for the lost nodes after each pass of its sweep.
+const searchedNodeCount = 4
+
 func (t *Tracker) isLost(node ident.NodeID) bool {
 	return slices.Contains(t.lostNodes, node) && !slices.Contains(t.returnedNodes, node)
 }
@@ -30,6 +33,27 @@ func (t *Tracker) HandleJoin() { t.lacksPlan = true }
 func (t *Tracker) sendLostNodes(to ident.NodeID, group ident.GroupID) {
 	if !t.lacksPlan {
 		topology.PutNodes(t.beginMessage(to, messageLostNodes, group), t.lostNodes)
+	}
+}
+
+// searchLostNodes continues those queries once the leader's sweep has made a pass. Forwarded queries do not ask for the lost
+// nodes, and the nodes with a direct link may all have joined later.
+func (g *Guard) searchLostNodes() {
+	t := g.tracker
+	if !t.lacksPlan || g.sweep.passCount == 0 {
+		return
+	}
+	// A link needs some ticks to connect.
+	if !g.sweep.hasSearchedNodes {
+		g.sweep.hasSearchedNodes, g.searchedNodes = true, g.searchedNodes[:0]
+		for range searchedNodeCount {
+			g.searchedNodes = append(g.searchedNodes, t.members[t.config.Random.IntN(len(t.members))])
+		}
+	}
+	for _, node := range g.searchedNodes {
+		if node != t.config.Self {
+			t.beginMessage(node, messageLostQuery, g.group)
+		}
 	}
 }
 
