@@ -45,7 +45,7 @@ One more round trip for each refused dial, and a new message in cluster version 
 
 ## What remains
 
-- Nothing can tell before the added node runs.
+- Nothing can tell before the added node runs. The disks and files of the others are then exactly those of a cluster that never added it, which must serve. So the first read of the tester's script cannot be refused.
 - Above 128 nodes, a leader that already serves hears the evidence only once it sends a mark to the added node or to a node that this one has dialled. That holds for any late witness.
 - If the old disks have given the node's ID to another added node, the dial is not that of an unknown node, and carries no introduction. `add-node` refuses that unless the deployment directory is old too.
 - A bootstrapped cluster that gets the current file before the added node returns knows that node. The node then exits, and says that its directory belongs to an earlier instance.
