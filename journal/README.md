@@ -73,6 +73,7 @@ the choice.
 - [The gRPC port's own transport](grpc-transport.md)
 - [A renewed hold at an overloaded shard](holds-in-overload.md)
 - [Hop batches](hop-batches.md)
+- [The field `reservation` needs no new format version](identity-reservation-format.md)
 - [What an idle node costs](idle-cost.md)
 - [A key's digest that cannot decide](inconclusive-key-digests.md)
 - [An independent check of suspensions, absences and partners](independent-check-of-absences-and-partners.md)
@@ -492,6 +493,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [`recover` with a token of the cluster cancelled itself](bug-recover-cancels-own-token.md)
+- [A new group stayed blank after a forced recovery](bug-recovery-misses-new-group.md)
 - [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/galloway-freight/fencetx/internal/cluster/bootstrap"
+	"github.com/galloway-freight/fencetx/internal/cluster/generation"
 	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -18,11 +21,15 @@ func (e *Engine) describeCreator() topology.Creator {
 
 // getCreation is consensus.Config.GetCreation.
 func (e *Engine) getCreation(group ident.GroupID) consensus.Creation {
-	own := e.describeCreator()
+	own, state := e.describeCreator(), e.lifecycle.GetState()
 	switch named := e.topology.FindCreator(group, e.self); {
 	case named == own:
 		return consensus.CreatedInProcess
-	case named.Token == own.Token, bootstrap.ReadPlan(e.lifecycle.GetState()).CreatesGroup(group):
+	case named.Token == own.Token, bootstrap.ReadPlan(state).CreatesGroup(group):
+		return consensus.CreatedInDirectory
+	case state.Phase == generation.PhaseActive && state.Token.HasSameLineage(generation.Token(named.Token)) &&
+		!slices.ContainsFunc(e.topology.GetGroup(group).Initial.Voters, func(node ident.NodeID) bool { return slices.Contains(e.lostNodes, node) }):
+		// A recovery has replaced the token, and may not have known of the group. A lost creator could have had its commits.
 		return consensus.CreatedInDirectory
 	default:
 		return consensus.CreatedElsewhere

@@ -152,7 +152,9 @@ type Engine struct {
 	getLoopBusyTime func() time.Duration
 	readMachineLoad func() relay.MachineLoad
 	isSlow          atomic.Bool
-	isDiskFull      func() bool
+	// lostNodes has those of the generation's plan.
+	lostNodes  []ident.NodeID
+	isDiskFull func() bool
 	// fullShards has the hosted shards that take no new data.
 	fullShards atomic.Pointer[[]ident.GroupID]
 

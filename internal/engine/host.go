@@ -13,6 +13,7 @@ import (
 
 // openHost opens the replicas of durable, the version of the topology on the disk. A standby node opens none.
 func (e *Engine) openHost(config *Config, durable *topology.Topology, plan *recovery.Plan) (err error) {
+	e.lostNodes = plan.Lost
 	var groups []consensus.GroupConfig
 	if !e.IsStandby() {
 		for _, group := range durable.Groups {

@@ -111,39 +111,52 @@ func TestFirstConnectionOfCreatorCountsAsRestart(t *testing.T) {
 	s.writeAddedCounter(1)
 }
 
-// A split commits just before a forced recovery, and the nodes learn of it only afterwards. The recovery has replaced
-// the tokens of its creators, so the target waits for a second one. The test commits the change after the first.
-func TestRecoveryMissesNewGroup(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, protocol.NewSettings())
+// splitAcrossRecovery names the nodes 4, 5 and 7 as the creators of a split of the shard of site 4, recovers without lostNode, and only then
+// commits the change, as if the nodes had learned of it late. It returns the target if the split does not finish.
+func (s *scenario) splitAcrossRecovery(lostNode ident.NodeID) (unfinished ident.GroupID, recoverAgain func() *recovery.Plan) {
 	gateway, source := s.GetNode(1), s.getShard(4)
 	s.commitTransaction(1, func(root *activity.Activity) error { return s.writeCounter(root, 4, "x", 1) })
-	goal := topology.NewSplitGoal(nil, s.topology.GetGroup(source).Name)
-	change := goal
+	change := topology.NewSplitGoal(nil, s.topology.GetGroup(source).Name)
 	change.Creators = s.selectCreators([...]string{"site-4", "site-5"})
-	recoverWithoutLastNode := func() *recovery.Plan {
-		result, err := gateway.Recover(gateway.NewAcceptingRequest([]ident.NodeID{siteCount}))
+	recoverAgain = func() *recovery.Plan {
+		result, err := gateway.Recover(gateway.NewAcceptingRequest([]ident.NodeID{lostNode}))
 		if err != nil || !result.IsApplied {
-			t.Fatalf("the recovery has the result %+v and the error %v", result, err)
+			s.t.Fatalf("setup: the recovery has the result %+v and the error %v", result, err)
 		}
 		s.requireCounter(1, 1, "absent", 0)
 		return result.Plan
 	}
-	s.GetNode(siteCount).Crash(true)
-	recoverWithoutLastNode()
+	s.GetNode(lostNode).Crash(true)
+	recoverAgain()
 	if err := s.proposeChange(s.topology, change); err != nil {
-		t.Fatal(err)
+		s.t.Fatal("setup:", err)
 	}
-	s.RunFor(5 * time.Second)
-	target := gateway.GetEngine().GetTopology().FindUnfinishedSplit(source)
+	s.RunFor(10 * time.Second)
+	return gateway.GetEngine().GetTopology().FindUnfinishedSplit(source), recoverAgain
+}
+
+func TestRecoveryReplacesTokensOfCreators(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	if target, _ := s.splitAcrossRecovery(siteCount - 1); target != 0 {
+		t.Fatalf("the split to group %d is unfinished", target)
+	}
+	s.requireCounter(1, 4, "x", 1)
+}
+
+// The lost creator and one with an old disk may have had commits, which only a plan can give up.
+func TestGroupOfLostCreatorWaitsForRecovery(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, protocol.NewSettings())
+	target, recoverAgain := s.splitAcrossRecovery(siteCount)
 	var violation error
 	if target != 0 {
-		violation = fmt.Errorf("the split to group %d is unfinished after 5 s", target)
+		violation = fmt.Errorf("the split to group %d is unfinished", target)
 	}
 	knownbug.ExpectFailure(t, "recovery-misses-new-group", violation)
-	if groups := recoverWithoutLastNode().ListEmptyGroups(); !slices.Equal(groups, []ident.GroupID{target}) {
+	if groups := recoverAgain().ListEmptyGroups(); !slices.Equal(groups, []ident.GroupID{target}) {
 		t.Fatalf("the second recovery starts the groups %v without data, expected the target %d", groups, target)
 	}
-	s.waitUntil("the end of the split", func() bool { return !gateway.GetEngine().GetTopology().IsSplitUnfinished(target) })
+	s.waitUntil("the end of the split", func() bool { return !s.GetNode(1).GetEngine().GetTopology().IsSplitUnfinished(target) })
 	s.requireCounter(1, 4, "x", 1)
 }

@@ -76,7 +76,8 @@ func (s *simulation) waitForDisasterTask(description string, task *harness.Clien
 	}
 }
 
-// hasMissedGroup reports a group that the last recovery did not know, and all of whose creators' tokens it has replaced.
+// hasMissedGroup reports a group that the last recovery did not know, of which it has lost a creator, and whose other
+// creators' tokens it has replaced.
 func (s *simulation) hasMissedGroup() bool {
 	layout := s.faults.topology
 	if s.plannedGroupCount == 0 || len(layout.Groups) <= s.plannedGroupCount {
@@ -87,7 +88,13 @@ func (s *simulation) hasMissedGroup() bool {
 	if gateway := s.findGateway(nil); gateway == nil || !gateway.GetEngine().GetTopology().HasGroup(group.ID) {
 		return false
 	}
-	return !slices.ContainsFunc(group.Initial.Voters, func(id ident.NodeID) bool {
+	hasLostDirectory := slices.ContainsFunc(group.Initial.Voters, func(id ident.NodeID) bool {
+		node := s.cluster.GetNode(id)
+		state := node.GetDisk().GetState()
+		return !node.IsRunning() || state.Generation != findLatestGeneration(s.cluster) ||
+			!state.Token.HasSameLineage(generation.Token(layout.FindCreator(group.ID, id).Token))
+	})
+	return hasLostDirectory && !slices.ContainsFunc(group.Initial.Voters, func(id ident.NodeID) bool {
 		node := s.cluster.GetNode(id)
 		return node.IsRunning() && layout.FindCreator(group.ID, id).Token == topology.Nonce(node.GetDisk().GetState().Token)
 	})

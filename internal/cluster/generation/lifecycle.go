@@ -69,7 +69,7 @@ func (l *Lifecycle) Freeze() error {
 	if state.Phase == PhaseFrozen {
 		return nil
 	}
-	state.Phase, state.Token = PhaseFrozen, l.drawToken()
+	state.Phase, state.Token = PhaseFrozen, state.Token&lineageMask|l.drawToken()&^lineageMask
 	return l.saveState(state)
 }
 
@@ -132,6 +132,14 @@ func (l *Lifecycle) Discard(erase func() error) error {
 		return fmt.Errorf("erase the data directory: %w", err)
 	}
 	return l.saveState(State{Token: l.drawToken()})
+}
+
+// lineageMask selects the bits of a token that a freeze keeps.
+const lineageMask Token = 0xffffffff << 32
+
+// HasSameLineage reports that only freezes separate two tokens, so that they name one directory or copies of it.
+func (t Token) HasSameLineage(other Token) bool {
+	return t != 0 && other != 0 && (t^other)&lineageMask == 0
 }
 
 func (l *Lifecycle) drawToken() Token { return Token(l.drawRandom() | 1) }

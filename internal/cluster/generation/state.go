@@ -7,7 +7,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/instance"
 )
 
-// Token identifies the contents of an empty or frozen data directory. It is random and not 0.
+// Token identifies the contents of an empty or frozen data directory. It is random and not 0. A freeze draws its lower half again.
 type Token uint64
 
 // Phase says whether a node runs its engine.
