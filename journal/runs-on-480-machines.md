@@ -133,3 +133,11 @@ The first set committed 41,604 a second, but on other machines and after several
 - The tail has episodes. Goodput fell to about 45,000 for 3 s at second 55, and to 50,000 for 2 s at second 98. In the other seconds the slowest request still took 0.7 s or more.
 - Placement still changes under an even load. Over both runs, the larger machines logged 208 changes of relays, 205 transfers of leadership, 57 moved replicas and 7 splits. We did not test whether those cause the episodes.
 - The faults have run only on the first set, at 9,000 a second.
+
+## Fourth set of machines
+
+1. Does T23 hold in full: three new clusters and three full restarts, each with a paused machine, an overload that the generators really send, bounded connections, and a passing `status --check` 10 s after the load?
+2. Does placement stay still under an even load, and does the tail gain from that?
+3. What do T4 to T7 and a power loss of all machines do at 60,000 bookings a second, and does `recover` finish at this size?
+
+A rehearsal on 48 machines of one core, the smallest cluster with relays, checks the scripts first.
