@@ -495,6 +495,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`recover` with a token of the cluster cancelled itself](bug-recover-cancels-own-token.md)
 - [A new group stayed blank after a forced recovery](bug-recovery-misses-new-group.md)
 - [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
+- [TypeScript hid why a repeated commit stayed unknown](bug-refused-repeat-of-commit.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
 - [A required operation in OnChange prevents an expiry](bug-required-rule-prevents-expiry.md)
 - [A restarted node led before it was ready](bug-restarted-node-leads-early.md)
@@ -511,6 +512,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [`status --check` often failed on hundreds of machines](bug-status-check-on-many-machines.md)
 - [A timeout hid a required operation of a call](bug-timeout-hides-required-operation.md)
+- [A transport's retry of a `Hold` left its first copy unordered](bug-transport-retry-leaves-late-hold.md)
 - [Two dead machines disconnected two sites](bug-two-dead-machines-disconnect-sites.md)
 - [TypeScript replaced the caller's `attempt` of a hold](bug-typescript-hold-ignores-attempt.md)
 - [A loser's required failure failed the transaction](suspicion-01-required-in-alternative.md)

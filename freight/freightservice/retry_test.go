@@ -3,6 +3,7 @@ package freightservice_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -56,6 +57,29 @@ func TestTransportRetryReportsOnlyFinalErrors(t *testing.T) {
 					t.Errorf("%s at %s after %s attempts returned %v, expected %v", name, url, attemptCount, err, expected)
 				}
 			}
+		}
+	}
+}
+
+// The retry has the attempt of the copy before it, so its answer could not exclude that copy.
+func TestTransportRetryLeavesLateHold(t *testing.T) {
+	c := startJSONClient(t)
+	for index, url := range []string{c.cluster.GetURL(0), c.cluster.GetGRPCURL(0)} {
+		client, id := newGRPCClient(t, url), fmt.Sprint("held-booking---", index)
+		newRequest := func(unknownCount uint32) *freightv1.HoldRequest {
+			booking := &freightv1.Booking{Id: id, Slots: []*freightv1.SlotRequest{{Site: "site-02", Voyage: "V1", Count: 1}}}
+			return &freightv1.HoldRequest{Booking: booking, Attempt: &freightv1.HoldAttempt{RunId: []byte(id), UnknownCount: unknownCount}}
+		}
+		sendFirstAttempt := newAttempt(t.Context(), client.Hold, newRequest(0))
+		if err := sendFirstAttempt("1"); !errors.Is(err, fencetx.ErrOutcomeUnknown) {
+			t.Fatalf("the transport's retry at %s returned %v, expected an unknown outcome", url, err)
+		}
+		hold, err := client.Hold(t.Context(), connect.NewRequest(newRequest(1)))
+		if err == nil {
+			_, err = client.AbortHold(t.Context(), connect.NewRequest(&freightv1.AbortHoldRequest{HoldId: hold.Msg.HoldId}))
+		}
+		if lateErr := sendFirstAttempt("0"); err != nil || !errors.Is(lateErr, freight.ErrInvalidField) {
+			t.Errorf("at %s the client's repeat returned %v and the late copy %v, expected a hold and an invalid field", url, err, lateErr)
 		}
 	}
 }

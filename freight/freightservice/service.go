@@ -22,6 +22,7 @@ import (
 	"github.com/galloway-freight/fencetx/freight"
 	"github.com/galloway-freight/fencetx/freight/freightv1"
 	"github.com/galloway-freight/fencetx/strictjson"
+	"github.com/galloway-freight/fencetx/txerror"
 )
 
 // PublicRecordPrefix starts the names of the records that clients may use through the transaction service.
@@ -167,6 +168,11 @@ func (s service) Quote(ctx context.Context, request *connect.Request[freightv1.Q
 }
 
 func (s service) Hold(ctx context.Context, request *connect.Request[freightv1.HoldRequest]) (*connect.Response[freightv1.HoldResponse], error) {
+	if request.Msg.Attempt != nil && connecterror.IsTransportRetry(ctx) {
+		// Its attempt equals that of the earlier copy, which could therefore still take effect after this one's answer.
+		return nil, txerror.New(txerror.OutcomeUnknown, "the transport repeated a Hold; this copy did not run, "+
+			"but an earlier one may; repeat it with a higher attempt.unknownCount")
+	}
 	attempt := freight.HoldAttempt{RunID: string(request.Msg.Attempt.GetRunId()), UnknownCount: request.Msg.Attempt.GetUnknownCount()}
 	result, err := s.client.HoldInOrder(ctx, DecodeBooking(request.Msg.Booking), attempt)
 	return connect.NewResponse(&freightv1.HoldResponse{Status: statuses[result.Status], HoldId: result.HoldID,

@@ -310,10 +310,12 @@ export class Lifecycle {
       return this.#state.error;
     }
     if (error.code !== "outcome_unknown") {
-      if (unknownError === undefined) {
-        this.#state = this.signal.aborted ? { name: "rollback_only", error: this.signal.reason } : { name: "open" };
+      if (unknownError !== undefined) {
+        const message = `${unknownError.message}; its repeat was refused: ${error.message}; abort decides the outcome`;
+        return new FencetxError("outcome_unknown", message, { reason: unknownError.reason, cause: error });
       }
-      return unknownError ?? error;
+      this.#state = this.signal.aborted ? { name: "rollback_only", error: this.signal.reason } : { name: "open" };
+      return error;
     }
     if (this.#parent === undefined) {
       this.#state = { name: "committing", unknownError: error };

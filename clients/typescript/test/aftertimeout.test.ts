@@ -70,3 +70,18 @@ for (const { lostMethod, body } of endings) {
     assert.deepEqual(afterTimeouts, [true]);
   });
 }
+
+test("a refused repeat of a commit with an unknown outcome names the refusal", async (t) => {
+  const errors = [new FencetxError("outcome_unknown", "no response"), new FencetxError("invalid_argument", "a child is unfinished")];
+  t.mock.method(Channel.prototype, "sendRequest", async (method: { localName: string }) => {
+    if (method.localName === "commit") {
+      throw errors.shift();
+    }
+    return { message: { handle: "child" } };
+  });
+  const client = new Client({ urls: ["http://127.0.0.1:7400"] });
+  t.after(() => client.close());
+  const transaction = client.resumeTransaction("root");
+  await assert.rejects(transaction.commit({ maxAttempts: 1 }), { code: "outcome_unknown" });
+  await assert.rejects(transaction.commit({ maxAttempts: 1 }), { code: "outcome_unknown", message: /a child is unfinished.*abort/ });
+});
