@@ -47,7 +47,8 @@ type Order uint8
 const (
 	// OrderAny is that of a hash of the names: it has no meaning, and never changes. A page costs only its own records.
 	OrderAny = Order(protocol.OrderAny)
-	// These are the byte order of the names, and its reverse. For each page, every shard sorts its names with the term.
+	// These are the byte order of the names, and its reverse. For each page, every shard sorts its names with the term, or
+	// scans a bounded number of its records.
 	// Records with an affinity count as above all others.
 	OrderAscending  = Order(protocol.OrderAscending)
 	OrderDescending = Order(protocol.OrderDescending)

@@ -38,6 +38,13 @@ type Page struct {
 	Cursor string
 }
 
+// GetEnd returns the key, without its site, up to which a page with a Cursor has examined the records. That key need not be
+// a result. Code that merges ordered lookups needs it to continue after a page without records.
+func (p *Page) GetEnd() Key {
+	affinity, name := query.GetCursorKey(p.Cursor).SplitName()
+	return Key{Affinity: affinity, Name: name}
+}
+
 func (r *Range) newRequest() *query.Request {
 	return &query.Request{Site: r.Site, Affinity: r.Affinity, Prefix: r.Prefix, Start: r.Start, End: r.End, Limit: r.Limit, Cursor: r.Cursor}
 }

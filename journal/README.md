@@ -489,6 +489,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A follower with an empty disk counted as continuous](bug-new-wiped-follower-is-continuous.md)
 - [A withdrawn skip hid a rejection](bug-new-withdrawn-skip.md)
 - [Offloading fed an overload](bug-offloading-feeds-overload.md)
+- [Ordered listings expired](bug-ordered-listing-expires.md)
 - [Placement changed under an even load](bug-placement-changes-under-even-load.md)
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)

@@ -154,6 +154,11 @@ type relativeIterator struct {
 // Seek implements storage.Iterator.
 func (i *relativeIterator) Seek(key []byte) { i.Iterator.Seek(slices.Concat(i.prefix, key)) }
 
+// SeekBefore implements storage.Iterator.
+func (i *relativeIterator) SeekBefore(key []byte) {
+	i.Iterator.SeekBefore(slices.Concat(i.prefix, key))
+}
+
 // Next implements storage.Iterator.
 func (i *relativeIterator) Next() (key, value []byte, ok bool) {
 	if key, value, ok = i.Iterator.Next(); ok {

@@ -239,14 +239,20 @@ func TestIteratorSeeksWithinItsRange(t *testing.T) {
 		disk.waitForTicket(t, disk.store.Commit(batch))
 		iterator, err := disk.store.NewIterator(storage.KeyRange{Lower: []byte("b"), Upper: []byte("f")})
 		storagetest.RequireNoError(t, err)
-		for _, test := range []struct{ start, expected string }{{"d", "e"}, {"a", "ce"}, {"z", ""}, {"", "ce"}, {"e", "e"}} {
-			iterator.Seek([]byte(test.start))
-			actual := ""
+		readKeys := func() (keys string) {
 			for key, _, ok := iterator.Next(); ok; key, _, ok = iterator.Next() {
-				actual += string(key)
+				keys += string(key)
 			}
-			if err := iterator.GetError(); actual != test.expected || err != nil {
-				t.Errorf("keys after Seek(%q) = %q, %v, expected %q", test.start, actual, err, test.expected)
+			return keys
+		}
+		for _, test := range []struct{ start, ascending, descending string }{{"d", "e", "c"}, {"a", "ce", ""}, {"z", "", "ec"}, {"", "ce", ""}, {"e", "e", "c"}} {
+			iterator.Seek([]byte(test.start))
+			if actual, err := readKeys(), iterator.GetError(); actual != test.ascending || err != nil {
+				t.Errorf("keys after Seek(%q) = %q, %v, expected %q", test.start, actual, err, test.ascending)
+			}
+			iterator.SeekBefore([]byte(test.start))
+			if actual, err := readKeys(), iterator.GetError(); actual != test.descending || err != nil {
+				t.Errorf("keys after SeekBefore(%q) = %q, %v, expected %q", test.start, actual, err, test.descending)
 			}
 		}
 		storagetest.RequireNoError(t, iterator.Close())

@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"time"
 )
 
@@ -25,7 +27,7 @@ func (l DamageList) ListIntactRanges(keyRange KeyRange) (intact []KeyRange) {
 }
 
 // NewSalvageIterator returns the readable pairs of keyRange in a store that does not change. It continues after damaged
-// keys, and reports them at its end. It may wait for the store, so no node's loop may use it.
+// keys, and reports them at its end. It may wait for the store, so no node's loop may use it. It only ascends.
 func NewSalvageIterator(store Store, keyRange KeyRange) Iterator {
 	return &salvageIterator{store: store, whole: keyRange, start: bytes.Clone(keyRange.Lower)}
 }
@@ -92,6 +94,10 @@ func (i *salvageIterator) Seek(key []byte) {
 		key = i.whole.Lower
 	}
 	i.start = append(i.start[:0], key...)
+}
+
+func (i *salvageIterator) SeekBefore([]byte) {
+	i.err = cmp.Or(i.err, fmt.Errorf("salvage in descending order: %w", errors.ErrUnsupported))
 }
 
 func (i *salvageIterator) GetError() error {

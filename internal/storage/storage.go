@@ -106,6 +106,8 @@ type Iterator interface {
 	Next() (key, value []byte, ok bool)
 	// Seek makes Next continue at the first key of the range that is not below key.
 	Seek(key []byte)
+	// SeekBefore makes Next continue at the last key of the range that is below key, and descend until the next Seek.
+	SeekBefore(key []byte)
 	// GetError returns the error that ended the iteration, if any.
 	GetError() error
 	// Close releases the cursor and returns any error that ended the iteration.

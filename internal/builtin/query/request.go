@@ -127,13 +127,18 @@ func (r *Request) encodeCursor(last protocol.Key) string {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(w.Data, crc32.ChecksumIEEE(w.Data))[start:])
 }
 
+// GetCursorKey returns the key up to which the pages before cursor have all results. It does not validate cursor.
+func GetCursorKey(cursor string) protocol.Key {
+	data, _ := base64.RawURLEncoding.DecodeString(cursor)
+	return protocol.GetKey(&wire.Reader{Data: data})
+}
+
 func (r *Request) decodeCursor() (protocol.Key, error) {
 	if r.Cursor == "" {
 		return protocol.Key{}, nil
 	}
-	data, err := base64.RawURLEncoding.DecodeString(r.Cursor)
-	last := protocol.GetKey(&wire.Reader{Data: data})
-	if err != nil || len(last.Name) > protocol.MaxKeyBytes || r.encodeCursor(last) != r.Cursor {
+	last := GetCursorKey(r.Cursor)
+	if len(last.Name) > protocol.MaxKeyBytes || r.encodeCursor(last) != r.Cursor {
 		return protocol.Key{}, txerror.New(txerror.InvalidArgument, "cursor %.64q is not from a page of the same request", r.Cursor)
 	}
 	return last, nil

@@ -125,8 +125,11 @@ func (a *Activity) readCandidates(read *shard.IndexRead, query *protocol.Query) 
 			page.Last, page.HasMore = key, staleCount == maxStaleCandidates
 		}
 		if page.HasMore {
-			break
+			return page, nil
 		}
+	}
+	if end, exists := read.GetScanEnd(); exists {
+		page.Last, page.HasMore = end, true
 	}
 	return page, nil
 }

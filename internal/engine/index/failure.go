@@ -66,7 +66,7 @@ func (s *Set) findFailedRecords(checkpoint storage.Iterator, stored state) (foun
 		candidateCount := 0
 		// The caller checks the error of checkpoint.
 		_ = reader.yieldCandidates(protocol.Key{}, maxTrackedFailures, func(key protocol.Key, _ error) bool {
-			storedKey := append([]byte{byte(key.Space)}, key.Name...)
+			storedKey := encodeStoredKey(key)
 			batch := x.newSingleSet().NewBatch()
 			batch.AddRecord(storedKey, readValue(checkpoint, storedKey))
 			if batch.ExtractTerms(); len(batch.calls) > 0 && batch.calls[0].err != nil {

@@ -251,26 +251,3 @@ func TestHashIsStableAndSeparatesSimilarTerms(t *testing.T) {
 		t.Errorf("the hashes have changed to %s, which invalidates stored segments", actual)
 	}
 }
-
-func TestOrderedCandidatesAreCompleteBeyondOnePass(t *testing.T) {
-	f, set := newFixture(t, 1<<20), newTestSet("a")
-	const recordCount = 2*maxOrderedCandidates + 100
-	f.writeCheckpoint(set, generateChanges(recordCount, "x"))
-	checkpoint, _ := f.NewIterator(storage.KeyRange{})
-	defer func() { _ = checkpoint.Close() }()
-	for _, order := range []protocol.Order{protocol.OrderAscending, protocol.OrderDescending} {
-		query := &protocol.Query{Index: "a", Term: "x", Limit: 3, Order: order}
-		expected := slices.SortedFunc(maps.Keys(f.values), query.CompareKeys)
-		query.After = expected[9]
-		var actual []protocol.Key
-		for key, err := range set.FindIndex("a").NewReader(query).IterateCandidates(checkpoint) {
-			if err != nil {
-				t.Fatal(err)
-			}
-			actual = append(actual, key)
-		}
-		if !slices.Equal(actual, expected[10:]) {
-			t.Errorf("order %d yields %d candidates, expected the %d after the cursor in order", order, len(actual), recordCount-10)
-		}
-	}
-}

@@ -31,6 +31,8 @@ type Reader struct {
 	// checkpoint and state are set during IterateCandidates.
 	checkpoint storage.Iterator
 	state      state
+	// scanEnd has no name unless an ordered read has exhausted its budget.
+	scanEnd protocol.Key
 }
 
 type memorySegment struct {
@@ -79,9 +81,7 @@ func (r *Reader) HasTerm(record protocol.Record) (bool, error) {
 	if r.hasFailureHit && r.index.hasTimeout {
 		batch := r.index.newSingleSet().NewBatch()
 		batch.AddDecodedRecord(record)
-		r.index.retestTurn <- struct{}{}
-		batch.ExtractTerms()
-		<-r.index.retestTurn
+		r.extractTerms(batch)
 		if len(batch.calls) > 0 && !slices.Contains(batch.hashes, r.hashes[0]) {
 			return false, batch.calls[0].err
 		}
@@ -89,11 +89,23 @@ func (r *Reader) HasTerm(record protocol.Record) (bool, error) {
 	return r.index.HasTerm(record, r.query.Term)
 }
 
+// extractTerms takes the index's retestTurn if batch may have a record for which the function has failed.
+func (r *Reader) extractTerms(batch *Batch) {
+	if r.hasFailureHit && r.index.hasTimeout {
+		r.index.retestTurn <- struct{}{}
+		defer func() { <-r.index.retestTurn }()
+	}
+	batch.ExtractTerms()
+}
+
+func encodeStoredKey(key protocol.Key) []byte { return append([]byte{byte(key.Space)}, key.Name...) }
+
 func cloneKey(key protocol.Key) protocol.Key {
 	return protocol.Key{Space: key.Space, Name: strings.Clone(key.Name)}
 }
 
 // IterateCandidates yields the candidates after query.After, once each and in the query's order. An error is the last element.
+// In key order it may end early, which GetScanEnd reports.
 func (r *Reader) IterateCandidates(checkpoint storage.Iterator) iter.Seq2[protocol.Key, error] {
 	return func(yield func(protocol.Key, error) bool) {
 		r.checkpoint, r.state = checkpoint, readState(checkpoint)
@@ -138,42 +150,6 @@ func (r *Reader) scanUnindexedRecords() error {
 		return ErrBuilding
 	}
 	return nil
-}
-
-// maxOrderedCandidates exceeds the results and the stale candidates of one page.
-const maxOrderedCandidates = 1 << 14
-
-// yieldInKeyOrder sorts the names of all candidates, because postings are in the order of a hash. It reads no record.
-// It passes over them again for each maxOrderedCandidates that it yields.
-func (r *Reader) yieldInKeyOrder(yield func(protocol.Key, error) bool) error {
-	for after := r.query.After; ; {
-		var keys []protocol.Key
-		keepFirstKeys := func() {
-			slices.SortFunc(keys, r.query.CompareKeys)
-			keys = keys[:min(len(keys), maxOrderedCandidates)]
-		}
-		err := r.yieldCandidates(protocol.Key{}, maxOrderedCandidates, func(key protocol.Key, _ error) bool {
-			if after.Name == "" || r.query.CompareKeys(key, after) > 0 {
-				keys = append(keys, key)
-			}
-			if len(keys) == 2*maxOrderedCandidates {
-				keepFirstKeys()
-			}
-			return true
-		})
-		if err != nil {
-			return err
-		}
-		keepFirstKeys()
-		for _, after = range keys {
-			if !yield(after, nil) {
-				return nil
-			}
-		}
-		if len(keys) < maxOrderedCandidates {
-			return nil
-		}
-	}
 }
 
 // yieldCandidates yields the candidates that follow after in the order of positions. It first selects about count.
@@ -228,23 +204,38 @@ func (s *selection) trimHits() {
 	s.keptCount = len(s.hits)
 }
 
-// selectHits passes once over the bucket of each hash.
 func (r *Reader) selectHits(window *selection) {
 	window.last = math.MaxUint16
+	r.visitPostings(func(fingerprint uint16, postings []byte, source hit) (wantsStored bool) {
+		selectPostings(window, fingerprint, postings, source)
+		return true
+	})
+	window.trimHits()
+}
+
+// visitPostings passes once over the bucket of each hash. After a false result it skips the stored segments of that hash.
+func (r *Reader) visitPostings(visit func(fingerprint uint16, postings []byte, source hit) (wantsStored bool)) {
 	for hashIndex, hash := range r.hashes {
-		for epoch := r.state.firstEpoch; epoch <= r.state.next.epoch; epoch++ {
+		for epoch, wantsStored := r.state.firstEpoch, true; epoch <= r.state.next.epoch && wantsStored; epoch++ {
 			prefix := getPostingsPrefix(epoch, hash.bucket)
 			r.checkpoint.Seek(prefix)
-			for key, postings, _ := r.checkpoint.Next(); bytes.HasPrefix(key, prefix); key, postings, _ = r.checkpoint.Next() {
+			for key, postings, _ := r.checkpoint.Next(); wantsStored && bytes.HasPrefix(key, prefix); key, postings, _ = r.checkpoint.Next() {
 				id := segmentID{epoch: epoch, number: binary.BigEndian.Uint32(key[len(key)-4:])}
-				selectPostings(window, hash.fingerprint, postings, hit{stored: id, isFailure: hashIndex > 0})
+				wantsStored = visit(hash.fingerprint, postings, hit{stored: id, isFailure: hashIndex > 0})
 			}
 		}
 		for index := range r.memory {
-			selectPostings(window, hash.fingerprint, r.memory[index].postings[hashIndex], hit{memory: &r.memory[index], isFailure: hashIndex > 0})
+			visit(hash.fingerprint, r.memory[index].postings[hashIndex], hit{memory: &r.memory[index], isFailure: hashIndex > 0})
 		}
 	}
-	window.trimHits()
+}
+
+// readNames returns a name bucket of the segment of source. It is valid until the next use of the checkpoint.
+func (r *Reader) readNames(source hit, bucket byte) []byte {
+	if source.memory != nil {
+		return source.memory.names[bucket]
+	}
+	return readValue(r.checkpoint, source.stored.getNamesKey(bucket))
 }
 
 func selectPostings(window *selection, fingerprint uint16, postings []byte, source hit) {
@@ -262,15 +253,8 @@ func selectPostings(window *selection, fingerprint uint16, postings []byte, sour
 func (r *Reader) resolveFirstPosition(hits []hit) (keys []protocol.Key, rest []hit) {
 	position := hits[0].position
 	for ; len(hits) > 0 && hits[0].position == position; hits = hits[1:] {
-		var names wire.Reader
-		h := hits[0]
-		r.hasFailureHit = r.hasFailureHit || h.isFailure
-		if h.memory != nil {
-			names.Data = h.memory.names[position>>8]
-		} else {
-			names.Data = readValue(r.checkpoint, h.stored.getNamesKey(byte(position>>8)))
-		}
-		for names.HasMore() {
+		r.hasFailureHit = r.hasFailureHit || hits[0].isFailure
+		for names := (wire.Reader{Data: r.readNames(hits[0], byte(position>>8))}); names.HasMore(); {
 			if key := borrowKey(names.GetBytes()); protocol.GetIndexPosition(key.Name) == position {
 				keys = append(keys, cloneKey(key))
 			}

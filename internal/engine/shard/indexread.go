@@ -253,6 +253,9 @@ func (r *IndexRead) IterateCandidates() iter.Seq2[protocol.Key, *txerror.Error] 
 	}
 }
 
+// GetScanEnd returns the key at which IterateCandidates has ended for lack of budget. Candidates may follow it.
+func (r *IndexRead) GetScanEnd() (end protocol.Key, exists bool) { return r.reader.GetScanEnd() }
+
 func (r *IndexRead) convertError(err error) *txerror.Error {
 	failure := txerror.New(txerror.Unavailable, "shard %s cannot read index %q: %v", r.shardName, r.query.Index, err)
 	if errors.Is(err, index.ErrBuilding) {

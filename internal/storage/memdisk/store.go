@@ -141,6 +141,7 @@ type iterator struct {
 	store          *Store
 	all, remaining contents
 	key, value     []byte // reused, so that a caller that keeps a pair too long sees it change
+	isDescending   bool
 	err            error
 }
 
@@ -148,15 +149,24 @@ func (i *iterator) Next() (key, value []byte, ok bool) {
 	if len(i.remaining) == 0 {
 		return nil, nil, false
 	}
-	i.key = append(i.key[:0], i.remaining[0].Key...)
-	i.value = append(i.value[:0], i.remaining[0].Value...)
-	i.remaining = i.remaining[1:]
+	var next storage.Write
+	if last := len(i.remaining) - 1; i.isDescending {
+		next, i.remaining = i.remaining[last], i.remaining[:last]
+	} else {
+		next, i.remaining = i.remaining[0], i.remaining[1:]
+	}
+	i.key, i.value = append(i.key[:0], next.Key...), append(i.value[:0], next.Value...)
 	return i.key, i.value, true
 }
 
 func (i *iterator) Seek(key []byte) {
 	index, _ := i.all.findKey(key)
-	i.remaining = i.all[index:]
+	i.remaining, i.isDescending = i.all[index:], false
+}
+
+func (i *iterator) SeekBefore(key []byte) {
+	index, _ := i.all.findKey(key)
+	i.remaining, i.isDescending = i.all[:index], true
 }
 
 func (i *iterator) GetError() error { return i.err }

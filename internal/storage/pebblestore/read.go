@@ -121,12 +121,18 @@ type iterator struct {
 	// start is the key at which the next call of Next starts, unless isStarted.
 	start                          []byte
 	isEmpty, isStarted, isFinished bool
+	// isDescending makes start an exclusive upper bound.
+	isDescending bool
 }
 
-func (i *iterator) Seek(key []byte) {
+func (i *iterator) Seek(key []byte) { i.setStart(key, false) }
+
+func (i *iterator) SeekBefore(key []byte) { i.setStart(key, true) }
+
+func (i *iterator) setStart(key []byte, isDescending bool) {
 	// A seek would clear the cursor's error.
 	if i.GetError() == nil {
-		i.start, i.isStarted, i.isFinished = append(i.start[:0], key...), false, false
+		i.start, i.isStarted, i.isFinished, i.isDescending = append(i.start[:0], key...), false, false, isDescending
 	}
 }
 
@@ -145,6 +151,10 @@ func (i *iterator) Next() (key, value []byte, ok bool) {
 	defer i.store.dbMutex.RUnlock()
 	switch {
 	case i.isEmpty || i.isFinished || i.cursor == nil:
+	case i.isDescending && i.isStarted:
+		ok = i.cursor.Prev()
+	case i.isDescending:
+		i.isStarted, ok = true, i.cursor.SeekLT(i.start)
 	case i.isStarted:
 		ok = i.cursor.Next()
 	case len(i.start) > 0:

@@ -1,0 +1,165 @@
+package index
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/storage"
+)
+
+var keyOrders = []protocol.Order{protocol.OrderAscending, protocol.OrderDescending}
+
+type countingIterator struct {
+	storage.Iterator
+	seekCount, pairCount int
+}
+
+func (i *countingIterator) Seek(key []byte) {
+	i.seekCount++
+	i.Iterator.Seek(key)
+}
+
+func (i *countingIterator) Next() (key, value []byte, ok bool) {
+	i.pairCount++
+	return i.Iterator.Next()
+}
+
+// readOrdered returns at most maxCount candidates, and the iterator that has read them.
+func (f *fixture) readOrdered(reader *Reader, maxCount int) (keys []protocol.Key, _ *countingIterator) {
+	checkpoint, _ := f.NewIterator(storage.KeyRange{})
+	defer func() { _ = checkpoint.Close() }()
+	counting := &countingIterator{Iterator: checkpoint}
+	for key, err := range reader.IterateCandidates(counting) {
+		if err != nil {
+			f.Fatal(err)
+		}
+		if keys = append(keys, key); len(keys) == maxCount {
+			break
+		}
+	}
+	return keys, counting
+}
+
+// SetOrderedBudget also serves the tests of package index_test.
+func SetOrderedBudget(t *testing.T, keyCount, bucketCount int) {
+	original := orderedBudget
+	t.Cleanup(func() { orderedBudget = original })
+	orderedBudget.scan.keyCount, orderedBudget.bucketCount = keyCount, bucketCount
+}
+
+func TestOrderedPageOfFrequentTermReadsFewPairs(t *testing.T) {
+	const recordCount, maxPairCount = 4000, 20
+	f, set := newFixture(t, 1<<20), newTestSet("a")
+	f.writeCheckpoint(set, generateChanges(recordCount, "x"))
+	for _, order := range keyOrders {
+		query := &protocol.Query{Index: "a", Term: "x", IsGlobal: true, Limit: 1, Order: order}
+		keys, counting := f.readOrdered(set.FindIndex("a").NewReader(query), 1)
+		if expected := slices.SortedFunc(maps.Keys(f.values), query.CompareKeys)[:1]; !slices.Equal(keys, expected) || counting.pairCount > maxPairCount {
+			t.Errorf("order %d: the first candidate is %v after %d pairs, expected %v after at most %d", order, keys, counting.pairCount, expected, maxPairCount)
+		}
+	}
+}
+
+// The candidates exceed the budget of a sort, and lie behind more records than one scan reads.
+func TestOrderedReadEndsWithinItsBudget(t *testing.T) {
+	const recordCount, scannedCount = 3000, 100
+	f, set := newFixture(t, 1<<20), newTestSet("a")
+	SetOrderedBudget(t, scannedCount, minScannedBuckets)
+	changes := generateChanges(recordCount, "y")
+	for key := range changes {
+		if strings.HasPrefix(key.Name, "a2") {
+			changes[key] = "x"
+		}
+	}
+	f.writeCheckpoint(set, changes)
+	for _, order := range keyOrders {
+		query := &protocol.Query{Index: "a", Term: "x", IsGlobal: true, Limit: 1, Order: order}
+		reader := set.FindIndex("a").NewReader(query)
+		keys, counting := f.readOrdered(reader, 1)
+		end, _ := reader.GetScanEnd()
+		if expected := slices.SortedFunc(maps.Keys(f.values), query.CompareKeys)[scannedCount-1]; len(keys) > 0 || end != expected || counting.pairCount > 2*scannedCount {
+			t.Errorf("order %d: the read has %d candidates and ends at %v after %d pairs, expected none and %v", order, len(keys), end, counting.pairCount, expected)
+		}
+	}
+}
+
+func TestOrderedCandidatesAreCompleteBeyondOnePass(t *testing.T) {
+	f, set := newFixture(t, 1<<20), newTestSet("a")
+	const recordCount = 2*maxOrderedCandidates + 100
+	f.writeCheckpoint(set, generateChanges(recordCount, "x"))
+	for _, order := range keyOrders {
+		query := &protocol.Query{Index: "a", Term: "x", IsGlobal: true, Limit: 3, Order: order}
+		expected := slices.SortedFunc(maps.Keys(f.values), query.CompareKeys)
+		query.After = expected[9]
+		if actual, _ := f.readOrdered(set.FindIndex("a").NewReader(query), recordCount); !slices.Equal(actual, expected[10:]) {
+			t.Errorf("order %d yields %d candidates, expected the %d after the cursor in order", order, len(actual), recordCount-10)
+		}
+	}
+}
+
+func drawChanges(random *rand.Rand, count int) map[protocol.Key]string {
+	changes := map[protocol.Key]string{}
+	for range count {
+		name := fmt.Sprintf("%c%d", 'a'+random.IntN(3), random.IntN(400))
+		key := protocol.NewApplicationKey([]string{"", "site"}[random.IntN(2)], []string{"", "", "z"}[random.IntN(3)], name)
+		changes[key] = []string{"", "x", "xy", "y", "y", "-", "!"}[random.IntN(7)]
+	}
+	return changes
+}
+
+// listOrdered continues each read at its last candidate or at the end of its scan.
+func (f *fixture) listOrdered(x *Index, query protocol.Query, unstored *Batch) (candidates []protocol.Key, scanEndCount int) {
+	for {
+		reader := x.NewReader(&query)
+		reader.AddBatch(unstored)
+		keys, _ := f.readOrdered(reader, query.Limit)
+		candidates = append(candidates, keys...)
+		switch end, exists := reader.GetScanEnd(); {
+		case len(keys) == query.Limit:
+			query.After = keys[len(keys)-1]
+		case !exists:
+			return candidates, scanEndCount
+		case query.After.Name != "" && query.CompareKeys(end, query.After) <= 0:
+			f.Fatalf("the scan from %v has ended at %v", query.After, end)
+		default:
+			query.After, scanEndCount = end, scanEndCount+1
+		}
+	}
+}
+
+func TestOrderedListingIsCompleteUnderEveryBudget(t *testing.T) {
+	f, set, random, scanEndCount := newFixture(t, 1<<20), newTestSet("b"), rand.New(rand.NewPCG(1, 1)), 0
+	x := set.FindIndex("b")
+	for range 60 {
+		SetOrderedBudget(t, 1+random.IntN(100), []int{0, 1 << 20}[random.IntN(2)])
+		f.writeCheckpoint(set, drawChanges(random, 200))
+		unstored, changes := set.NewBatch(), drawChanges(random, 100)
+		for _, key := range slices.SortedFunc(maps.Keys(changes), protocol.CompareKeys) {
+			write := encodeWrite(key, changes[key])
+			unstored.AddRecord(write.Key, write.Value)
+		}
+		unstored.ExtractTerms()
+		query := protocol.Query{Index: "b", Term: "x", IsGlobal: random.IntN(2) == 0, Limit: 10 + random.IntN(60), Order: keyOrders[random.IntN(2)]}
+		candidates, count := f.listOrdered(x, query, unstored)
+		scanEndCount += count
+		if !slices.IsSortedFunc(candidates, query.CompareKeys) || len(slices.Compact(slices.Clone(candidates))) < len(candidates) {
+			t.Fatalf("%+v: a candidate is repeated or out of order", query)
+		}
+		for _, values := range []map[protocol.Key]string{f.values, changes} {
+			for key, value := range values {
+				_, isFound := slices.BinarySearchFunc(candidates, key, query.CompareKeys)
+				if !isFound && x.Covers(key) && key.Space.BelongsToSite() != query.IsGlobal && strings.ContainsAny(value, "x!") {
+					t.Fatalf("%+v: the listing lacks %v with the value %q", query, key, value)
+				}
+			}
+		}
+	}
+	if scanEndCount == 0 {
+		t.Error("setup: no read has exhausted its budget")
+	}
+}
