@@ -249,6 +249,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`add-node` and the cluster waited for each other](bug-146-add-node-waits-for-its-node.md)
 - [`archive`, `list-bookings` and `free-windows` never finished over long round trips](bug-147-pages-exceed-deadline.md)
 - [Overlapping holds starved slow retries](bug-149-slow-retry-starves.md)
+- [Bookings of three sold-out records starved](bug-149-three-scarce-records.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)
 - [A run under wrong clocks refused every new UUIDv7](bug-150-wrong-clocks-raise-floor.md)
 - [A reset connection aborted renewed holds](bug-151-reset-aborts-renewed-holds.md)

@@ -97,4 +97,4 @@ So quiet machines pay about 60 ms, and a few more failures in two workloads. We 
 - Three phases of 200 to 300 ms do not reliably fit into 1 s. A longer epoch costs the cancels, whose p99 is already 1.0 to 1.1 s on these machines. Only shorter rounds help both.
 - Four fifths of the remaining failures in seeds 1 to 5, 7 and 8 are bookings of the two voyages. If one has a few slots more, the other's last slots go to a small booking that the first has not selected.
 - A sequence with a step after its scarce decrease can still wait there. Splitting it would break the promise that its steps run in order.
-- Bookings of three scarce records still starve. At 100 a second each, 5 of them committed, 213 of two records, and 224 of one.
+- Bookings of three scarce records still starve. At 100 a second each, 5 of them committed, 213 of two records, and 224 of one. [A later change](bug-149-three-scarce-records.md) has fixed that.

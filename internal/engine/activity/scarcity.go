@@ -30,8 +30,8 @@ type scarceCounter struct {
 	contenderRatio  float32
 	defersIncreases bool
 	expiry          time.Duration
-	// batchCount counts the recent batches that need the counter, and soleCount those that need no other scarce one.
-	batchCount, soleCount float32
+	// batchCounts counts the recent batches that need the counter, by their number of other scarce ones: 0, 1 or more.
+	batchCounts [3]float32
 }
 
 // HandleScarceCounter keeps Runtime.scarceCounters in order of expiry.
@@ -44,7 +44,9 @@ func (r *Runtime) HandleScarceCounter(message *protocol.ScarceCounter) {
 		counters = counters[1:]
 	}
 	const retainedShare = 0.75
-	counter.batchCount, counter.soleCount = retainedShare*counter.batchCount, retainedShare*counter.soleCount
+	for index := range counter.batchCounts {
+		counter.batchCounts[index] *= retainedShare
+	}
 	counter.contenderRatio, counter.defersIncreases = message.ContenderRatio, message.DefersIncreases
 	counter.expiry = r.env.Clock.GetElapsed() + scarcityEpochCount*r.env.Settings.GetEpochs().Period
 	r.scarceCounters = append(counters, counter)
@@ -105,8 +107,8 @@ func (r *Runtime) hasDeferredIncrease(call *Call) bool {
 	return false
 }
 
-// rankByScarcity lowers the priority of a root whose calls need several scarce counters. It would hold one while it
-// waits for another, and so delay all waiters of the first.
+// rankByScarcity lowers the priority of a root whose calls need several scarce counters, unless it arrives early in an
+// intake. It would hold one while it waits for another, and so delay all waiters of the first.
 func (t *tree) rankByScarcity(decreases []scarceDecrease) {
 	if len(decreases) == 0 {
 		return
@@ -115,16 +117,13 @@ func (t *tree) rankByScarcity(decreases []scarceDecrease) {
 	switch {
 	case t.root.isRetry:
 		// With its age alone, a preempted holder would get the counter again, and block its waiters again.
-		t.rank = uint8(min(len(decreases), maxRank))
-	case !t.findsBothCountersSupplied(decreases):
-		t.rank = uint8(min(len(decreases)-1, maxRank))
+		t.rank = int8(min(len(decreases), maxRank))
+	case t.getArrivalPhase() >= t.runtime.env.Settings.GetEpochs().GetIntake()*2/3:
+		t.rank = int8(min(len(decreases)-1, maxRank))
+	case len(decreases) > 2:
+		// It gets the first increases of every counter, and so keeps none undecided until the slowest has run out.
+		t.rank = -1
 	}
-}
-
-// findsBothCountersSupplied reports whether decreases are two, and arrive early in an intake. Neither then waits long for
-// the other, so the batch gets its turn by age.
-func (t *tree) findsBothCountersSupplied(decreases []scarceDecrease) bool {
-	return len(decreases) == 2 && t.getArrivalPhase() < t.runtime.env.Settings.GetEpochs().GetIntake()*2/3
 }
 
 // getArrivalPhase returns the time from the start of an epoch to the arrival of a call that is sent a round from now.
@@ -148,17 +147,20 @@ func (t *tree) drawContention(decreases []scarceDecrease) (isContender bool) {
 	}
 	isContender = true
 	for _, decrease := range decreases {
-		counter := decrease.counter
-		ratio := counter.contenderRatio
-		counter.batchCount++
-		if len(decreases) == 1 {
-			// These alone must suffice, because they take what the others release.
-			counter.soleCount++
-			ratio *= counter.batchCount / counter.soleCount
-		}
+		counts, class := &decrease.counter.batchCounts, min(len(decreases), 3)-1
+		counts[class]++
+		// The batches that need no more counters than this one must suffice, because they take what the others release.
+		ratio := decrease.counter.contenderRatio * (sumCounts(counts[:]) / sumCounts(counts[:class+1]))
 		isContender = isContender && ticket < ratio
 	}
 	return isContender
+}
+
+func sumCounts(counts []float32) (sum float32) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
 }
 
 // getLockAge returns the age by which shards order the transaction's waits.
@@ -166,7 +168,7 @@ func (t *tree) getLockAge() clock.Timestamp {
 	if t.rank == 0 {
 		return t.age
 	}
-	return t.age.Add(time.Duration(t.rank) * t.runtime.env.Settings.GetEpochs().Period)
+	return max(t.age.Add(time.Duration(t.rank)*t.runtime.env.Settings.GetEpochs().Period), 1)
 }
 
 // getCallDelay returns protocol.Call.Delay for a call that is transmitted now. It is 0 where the age alone selects the epoch.

@@ -121,8 +121,8 @@ type replyState struct {
 	flags protocol.CallFlags
 	// initialFlags never change, so user code reads them without the mutex.
 	initialFlags protocol.CallFlags
-	// rank is the number of epochs by which a root with needsScarceCounter counts as younger.
-	rank               uint8
+	// rank is the number of epochs by which a root with needsScarceCounter counts as younger, or if negative as older.
+	rank               int8
 	needsScarceCounter bool
 }
 

@@ -1,12 +1,10 @@
 package benchmark_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/freight"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 )
 
 // Half of the bookings need one of two sold-out voyages, and half need both. Cancels refund a part of the demand.
@@ -44,9 +42,8 @@ func TestBookingOfThreeScarceRecordsCommits(t *testing.T) {
 	}
 	r.scheduleEvent(3*time.Second, func() { clear(r.commitCounts) })
 	r.runEvents()
-	var violation error
-	if 3*r.commitCounts["three"] < r.commitCounts["two"] {
-		violation = fmt.Errorf("the commits by the number of scarce records are %v", r.commitCounts)
+	t.Logf("commits by class: %v", r.commitCounts)
+	if counts := r.commitCounts; 3*min(counts["one"], counts["two"], counts["three"]) < max(counts["two"], counts["three"]) {
+		t.Errorf("the commits by the number of scarce records are %v", counts)
 	}
-	knownbug.ExpectFailure(t, "three-scarce-records-rarely-commit", violation)
 }
