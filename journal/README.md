@@ -235,6 +235,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
 - [B134: a revoked token stayed valid at a node with an old file](bug-134-old-clients-file.md)
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
+- [B135: crashes that the monitor did not report](bug-135-other-crashes.md)
 - [B136: a slow or looping index function stops every node](bug-136-index-function-stalls-node.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [Valid requests took a node past its memory limit](bug-138-requests-exceed-memory-limit.md)

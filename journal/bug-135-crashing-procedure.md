@@ -24,7 +24,7 @@ The crash output goes to a socket with the least buffer. The monitor stops readi
 The nodes then refuse that procedure with that input. The first fix rejected this option because one bad input would disable the procedure for everyone; the hash avoids that.
 An input can differ between attempts, so two crashes with different inputs within 10 minutes refuse the procedure entirely. A refusal ends with the executable, not after a time, because a timer would then crash a node in each period.
 
-The clients' count stays for exits without crash output: `os.Exit`, the kernel's out-of-memory killer, and nodes embedded with `node.Start`. It keeps its gaps there.
+The clients' count stays for exits without crash output: `os.Exit`, the kernel's out-of-memory killer, and nodes embedded with `node.Start`. It keeps its gaps there. A [later fix](bug-135-other-crashes.md) closes some of them.
 
 ## Results and cost
 

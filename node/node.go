@@ -29,6 +29,9 @@ type Node struct {
 
 // Start starts the node that the file at configPath describes. It returns once the client port
 // listens, which may be before the cluster can commit. ctx limits only this call.
+//
+// While a node runs, a second process of the same executable has the crash output of this one, and tells the cluster which
+// procedure has caused a crash. A later call of debug.SetCrashOutput ends that.
 func Start(ctx context.Context, configPath string, application fencetx.Application) (*Node, error) {
 	nodeConfig, err := config.LoadNode(configPath)
 	if err != nil {

@@ -16,8 +16,21 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// memoryLimit is 0 until its first use.
-var memoryLimit atomic.Uint64
+// memoryLimit and killLimit are 0 until the first call of GetMemoryLimit.
+var memoryLimit, killLimit atomic.Uint64
+
+// GetKillLimit returns the memory at which the kernel kills or throttles the process: the machine's, or its cgroup's limit.
+func GetKillLimit() uint64 {
+	GetMemoryLimit()
+	return killLimit.Load()
+}
+
+// GetResidentBytes returns the memory of the process that no file backs, or 0 on a system without /proc.
+func GetResidentBytes() uint64 {
+	const residentIndex, sharedIndex = 1, 2
+	byteCounts := readMemoryStatistics(os.DirFS("/"))
+	return byteCounts[residentIndex] - min(byteCounts[sharedIndex], byteCounts[residentIndex])
+}
 
 // GetMemoryLimit returns the smallest of GOMEMLIMIT, the machine's memory, the limits of the process's cgroup, and what
 // RLIMIT_AS and RLIMIT_DATA leave for the heap. FollowLimits keeps it current.
@@ -42,11 +55,11 @@ var getMemoryBaseline = sync.OnceValue(func() memoryBaseline {
 
 func readMemoryLimit() uint64 {
 	baseline := getMemoryBaseline()
-	limit := min(baseline.runtimeLimit, readCgroupMemoryLimit(os.DirFS("/")),
-		getHeapShare(readRlimit(syscall.RLIMIT_AS), baseline.addressSpaceBytes),
-		getHeapShare(readRlimit(syscall.RLIMIT_DATA), baseline.dataBytes))
 	// FromCgroup also finds a cgroup file system with an unusual mount point.
-	return max(findMinimum(limit, memlimit.FromCgroup, memlimit.FromSystem), 1)
+	killLimit.Store(findMinimum(readCgroupMemoryLimit(os.DirFS("/")), memlimit.FromCgroup, memlimit.FromSystem))
+	return max(min(baseline.runtimeLimit, killLimit.Load(),
+		getHeapShare(readRlimit(syscall.RLIMIT_AS), baseline.addressSpaceBytes),
+		getHeapShare(readRlimit(syscall.RLIMIT_DATA), baseline.dataBytes)), 1)
 }
 
 // readCgroupMemoryLimit includes memory.high, above which the kernel throttles the process for longer than an election
@@ -61,17 +74,21 @@ func readCgroupMemoryLimit(root fs.FS) uint64 {
 	return limit
 }
 
-// readMappedBytes returns zeros on a system without /proc.
-func readMappedBytes(root fs.FS) (baseline memoryBaseline) {
+func readMappedBytes(root fs.FS) memoryBaseline {
 	const sizeIndex, dataIndex = 0, 5
+	byteCounts := readMemoryStatistics(root)
+	return memoryBaseline{addressSpaceBytes: byteCounts[sizeIndex], dataBytes: byteCounts[dataIndex]}
+}
+
+// readMemoryStatistics returns the first fields of statm in bytes, or zeros on a system without /proc.
+func readMemoryStatistics(root fs.FS) (byteCounts [6]uint64) {
 	content, _ := fs.ReadFile(root, "proc/self/statm")
-	if fields := strings.Fields(string(content)); len(fields) > dataIndex {
-		sizePages, _ := strconv.ParseUint(fields[sizeIndex], 10, 64)
-		dataPages, _ := strconv.ParseUint(fields[dataIndex], 10, 64)
-		baseline.addressSpaceBytes = sizePages * uint64(os.Getpagesize())
-		baseline.dataBytes = dataPages * uint64(os.Getpagesize())
+	fields := strings.Fields(string(content))
+	for index := range min(len(fields), len(byteCounts)) {
+		pageCount, _ := strconv.ParseUint(fields[index], 10, 64)
+		byteCounts[index] = pageCount * uint64(os.Getpagesize())
 	}
-	return baseline
+	return byteCounts
 }
 
 // getHeapShare returns the memory limit under an rlimit of which usedBytes were mapped at the start. An rlimit counts

@@ -1,21 +1,19 @@
 package server
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
-	"time"
 
+	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/security/certs"
 	"github.com/galloway-freight/fencetx/internal/server/crash"
 	"github.com/galloway-freight/fencetx/internal/server/quarantine"
+	"github.com/galloway-freight/fencetx/internal/virtualtime"
 )
 
-const (
-	crashReportPattern  = "POST " + quarantine.Path
-	monitorRestartDelay = 10 * time.Second
-)
+const crashReportPattern = "POST " + quarantine.Path
 
 // A monitor runs the node's executable, and must not reach the main function of the application.
 func init() {
@@ -28,35 +26,28 @@ func init() {
 	})
 }
 
-// openQuarantine requires the data directory. It wraps procedures, unless another program embeds the node and so owns the crash output.
-func (s *Server) openQuarantine(procedures map[string]activity.Procedure) {
+// openQuarantine requires the data directory. It wraps procedures, and the indexes of policy.
+func (s *Server) openQuarantine(procedures map[string]activity.Procedure, policy *nodeapi.Policy) {
 	var err error
 	if s.crashes, err = quarantine.OpenList(s.config.DataDirectory); err != nil {
 		s.logger.Error("cannot read the list of procedures that have crashed nodes", "error", err)
 	}
-	if !crash.IsAllowed() {
+	// A test in virtual time cannot wait for another process.
+	if virtualtime.IsActive() || !quarantine.CanMonitor() {
 		return
 	}
 	for name, procedure := range procedures {
 		procedures[name] = s.crashes.WrapProcedure(name, procedure)
 	}
-	monitor, err := quarantine.StartMonitor()
-	s.startTask(func(ctx context.Context) {
-		for ; ; monitor, err = quarantine.StartMonitor() {
-			if monitor != nil {
-				err = monitor.SendSettings(ctx, s.getMonitorSettings)
-			}
-			if ctx.Err() != nil {
-				return
-			}
-			s.logger.Warn("the crash monitor does not run, and will be started again", "error", err)
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(monitorRestartDelay):
-			}
-		}
+	policy.Indexes = container.ConvertSlice(policy.Indexes, s.crashes.WrapIndex)
+	stopWatching := quarantine.WatchNode(s.logger, s.getMonitorSettings)
+	s.closers = append(s.closers, func() error {
+		stopWatching()
+		return nil
 	})
+	if crash.IsAllowed() {
+		s.startTask(quarantine.WatchMemory)
+	}
 }
 
 func (s *Server) getMonitorSettings() quarantine.MonitorSettings {

@@ -230,7 +230,7 @@ func (s *Server) openResources(procedures map[string]activity.Procedure, policy 
 	allProcedures := map[string]activity.Procedure{continuous.ProcedureName: s.runBackupProcedure, protocol.ReadClocksProcedure: s.readClocks}
 	s.addTimerProcedures(allProcedures)
 	maps.Copy(allProcedures, procedures)
-	s.openQuarantine(allProcedures)
+	s.openQuarantine(allProcedures, policy)
 	engineConfig := engine.Config{
 		Topology: s.GetTopology(), Self: s.config.ID, Settings: s.config.GetSettings(), Clock: s.clock,
 		Log: s.directory.Log, Store: s.directory.Store, Lifecycle: s.lifecycle, PrecedesGroup: s.bootstrapProcess.PrecedesGroup,

@@ -3,6 +3,7 @@ package deployment_test
 import (
 	"context"
 	"errors"
+	"log"
 	"math"
 	"os"
 	"testing"
@@ -13,17 +14,28 @@ import (
 	"github.com/galloway-freight/fencetx/freight/freightcli"
 	"github.com/galloway-freight/fencetx/freight/freightservice"
 	"github.com/galloway-freight/fencetx/internal/bench"
+	embeddednode "github.com/galloway-freight/fencetx/node"
 )
 
 // releaseVariable makes the test binary act as a release, "1" or "2", of an application's binary.
 // Release 2 has more procedures.
 const releaseVariable = "DEPLOYMENT_TEST_RELEASE"
 
+// embeddingVariable replaces the command `node` with a program that calls node.Start.
+const embeddingVariable = "DEPLOYMENT_TEST_EMBEDS_NODE"
+
 func TestMain(m *testing.M) {
 	release := os.Getenv(releaseVariable)
 	if release == "" {
 		m.Run()
 		return
+	}
+	if os.Getenv(embeddingVariable) != "" {
+		embedded, err := embeddednode.Start(context.Background(), os.Args[len(os.Args)-1], newApplication(release))
+		if err == nil {
+			err = embedded.Wait()
+		}
+		log.Fatal("the embedded node has stopped: ", err)
 	}
 	root := cli.NewCommand("application", newApplication(release),
 		cli.Options{Version: "release-" + release, RegisterFaultProcedures: bench.RegisterProcedures})

@@ -69,6 +69,8 @@ type deployment struct {
 	directory    string
 	topologyPath string
 	nodes        []*node
+	// nodeEnvironment has further variables for startNode.
+	nodeEnvironment []string
 }
 
 // newDeployment runs `init` for one node at each site and extraNodeCount more at the first, and starts no node.
@@ -159,7 +161,7 @@ func (d *deployment) startNode(index int, release string, options ...func(*exec.
 	logFile, err := os.OpenFile(n.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	processtest.RequireNoError(d.t, err)
 	n.process = newCommand(d.t.Context(), release, "node", "--config", n.getConfigPath())
-	n.process.Stderr = logFile
+	n.process.Stderr, n.process.Env = logFile, append(n.process.Env, d.nodeEnvironment...)
 	for _, option := range options {
 		option(n.process)
 	}

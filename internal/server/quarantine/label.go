@@ -2,7 +2,9 @@ package quarantine
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"math/bits"
 	"regexp"
 	"runtime/pprof"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
 	"github.com/galloway-freight/fencetx/internal/invariant"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/server/scheduler/goroutine"
 	"github.com/galloway-freight/fencetx/txerror"
 )
@@ -21,13 +24,53 @@ const (
 	ReasonProcedureCrashed = "procedure_crashed"
 	procedureLabel         = "fencetx.procedure"
 	inputLabel             = "fencetx.input"
+	residentLabel          = "fencetx.resident"
 	maxLineBytes           = 16 << 10
+	// indexPrefix and the name of an index stand for its function in Report.Procedure. No wrapped procedure has that prefix.
+	indexPrefix = "fencetx.index "
 )
 
-// WrapProcedure returns procedure with the labels and the refusals of l. It leaves out the project's own procedures,
-// which neither start goroutines nor recurse, because the labels cost four allocations for each call.
+// The crash output has a space after the colon, and the goroutine profile has none.
+var (
+	inputPattern     = regexp.MustCompile(`"` + inputLabel + `": ?"([0-9a-f]+)"`)
+	procedurePattern = regexp.MustCompile(`"` + procedureLabel + `": ?("(?:[^"\\]|\\.)*")`)
+)
+
+// isProjectCode selects the procedures and indexes that get no labels, which cost four allocations for each call. They
+// neither start goroutines nor recurse.
+func isProjectCode(name string) bool {
+	return strings.HasPrefix(name, "fencetx.") || strings.HasPrefix(name, "freight.")
+}
+
+// describeCode names the code of a Report.Procedure.
+func describeCode(procedure string) string {
+	if name, isIndex := strings.CutPrefix(procedure, indexPrefix); isIndex {
+		return fmt.Sprintf("the function of index %q", name)
+	}
+	return fmt.Sprintf("procedure %q", procedure)
+}
+
+func setLabels(procedure string, inputHash uint64) {
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(),
+		pprof.Labels(inputLabel, strconv.FormatUint(inputHash, 16), procedureLabel, procedure, residentLabel, getResidentLabelValue())))
+}
+
+// parseLabels sets only Procedure and InputHash.
+func parseLabels(text string) (report Report, hasLabels bool) {
+	input, procedure := inputPattern.FindStringSubmatch(text), procedurePattern.FindStringSubmatch(text)
+	if input == nil || procedure == nil {
+		return Report{}, false
+	}
+	var err error
+	if report.InputHash, err = strconv.ParseUint(input[1], 16, 64); err == nil {
+		report.Procedure, err = strconv.Unquote(procedure[1])
+	}
+	return report, err == nil
+}
+
+// WrapProcedure returns procedure with the labels and the refusals of l.
 func (l *List) WrapProcedure(name string, procedure activity.Procedure) activity.Procedure {
-	if strings.HasPrefix(name, "fencetx.") || strings.HasPrefix(name, "freight.") {
+	if isProjectCode(name) {
 		return procedure
 	}
 	return func(a *activity.Activity, arguments []byte) ([]byte, error) {
@@ -36,17 +79,33 @@ func (l *List) WrapProcedure(name string, procedure activity.Procedure) activity
 			return nil, &txerror.Error{Code: txerror.Internal, Reason: ReasonProcedureCrashed, Message: message}
 		}
 		defer goroutine.SetLabels(goroutine.GetLabels())
-		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(inputLabel, strconv.FormatUint(inputHash, 16), procedureLabel, name)))
+		setLabels(name, inputHash)
 		return procedure(a, arguments)
 	}
+}
+
+// WrapIndex is WrapProcedure for the function of an index, whose input is a record. A refusal is a panic, which the index contains.
+func (l *List) WrapIndex(definition protocol.IndexDefinition) protocol.IndexDefinition {
+	if isProjectCode(definition.Name) {
+		return definition
+	}
+	procedure, extractTerms := indexPrefix+definition.Name, definition.Extract
+	definition.Extract = func(name, value []byte, emit func(term []byte)) {
+		inputHash := bits.RotateLeft64(xxhash.Sum64(name), 1) ^ xxhash.Sum64(value)
+		if message := l.findRefusal(procedure, inputHash); message != "" {
+			panic(message)
+		}
+		defer goroutine.SetLabels(goroutine.GetLabels())
+		setLabels(procedure, inputHash)
+		extractTerms(name, value, emit)
+	}
+	return definition
 }
 
 // readCrashOutput reads output up to the header of the first goroutine, which is the one that has crashed, and no byte
 // further. It reports whether a procedure has caused the crash, and sets only Procedure and InputHash.
 func readCrashOutput(output io.Reader) (report Report, isProcedure bool) {
 	headerPattern := regexp.MustCompile(`^goroutine \d+ .*\]:$`)
-	inputPattern := regexp.MustCompile(`"` + inputLabel + `": "([0-9a-f]+)"`)
-	procedurePattern := regexp.MustCompile(`"` + procedureLabel + `": ("(?:[^"\\]|\\.)*")`)
 	for {
 		line, err := readLine(output)
 		// An operator's signal, or a fault of the engine, may hit a goroutine of any procedure.
@@ -54,17 +113,9 @@ func readCrashOutput(output io.Reader) (report Report, isProcedure bool) {
 			strings.HasPrefix(line, "panic: "+invariant.Violation("").Error()) {
 			return Report{}, false
 		}
-		if !headerPattern.MatchString(line) {
-			continue
+		if headerPattern.MatchString(line) {
+			return parseLabels(line)
 		}
-		input, procedure := inputPattern.FindStringSubmatch(line), procedurePattern.FindStringSubmatch(line)
-		if input == nil || procedure == nil {
-			return Report{}, false
-		}
-		if report.InputHash, err = strconv.ParseUint(input[1], 16, 64); err == nil {
-			report.Procedure, err = strconv.Unquote(procedure[1])
-		}
-		return report, err == nil
 	}
 }
 

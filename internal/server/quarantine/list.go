@@ -1,4 +1,4 @@
-// Package quarantine keeps the nodes from running a procedure again that has ended the process of one.
+// Package quarantine keeps the nodes from running a procedure or an index function again that has ended the process of one.
 //
 // Go cannot intercept a stack overflow, or a panic on a goroutine that a procedure has started. So the goroutines of a
 // procedure have a label with its name and input, which the runtime prints in its crash output. A monitor process reads
@@ -117,11 +117,11 @@ func (l *List) applyReports(added ...Report) error {
 func (l *List) findRefusal(procedure string, inputHash uint64) string {
 	r := (*l.refusals.Load())[procedure]
 	if r.hasAllInputs {
-		return fmt.Sprintf("procedure %q is refused with every input, because it has crashed nodes with several inputs", procedure)
+		return fmt.Sprintf("%s is refused with every input, because it has crashed nodes with several inputs", describeCode(procedure))
 	}
 	for _, report := range r.reports {
 		if report.InputHash == inputHash {
-			return fmt.Sprintf("procedure %q is refused with the input of hash %016x, with which it has crashed node %s", procedure, inputHash, report.Node)
+			return fmt.Sprintf("%s is refused with the input of hash %016x, with which it has crashed node %s", describeCode(procedure), inputHash, report.Node)
 		}
 	}
 	return ""

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ const (
 	monitorName = "fencetx-crash-monitor"
 	// crashOutputDescriptor is that of the first of exec.Cmd.ExtraFiles.
 	crashOutputDescriptor = 3
+	// endOfOutputCode is the exit code of a monitor that has read its crash output to the end.
+	endOfOutputCode = 3
 	// reportTimeout bounds the time for which a monitor delays the exit of its node.
 	reportTimeout = 2 * time.Second
 	// settingsInterval separates the checks for new MonitorSettings.
@@ -42,14 +45,16 @@ type MonitorSettings struct {
 	PeerURLs            []string
 }
 
-// Monitor is a node's handle of its monitor process.
-type Monitor struct {
+var errOutputReplaced = errors.New("the program has called debug.SetCrashOutput, which ends the reports of its crashes")
+
+// monitor is the handle of a monitor process.
+type monitor struct {
 	command      *exec.Cmd
 	settingsPipe io.WriteCloser
 }
 
-// StartMonitor starts the executable again as a monitor, and gives it the crash output of the calling process.
-func StartMonitor() (*Monitor, error) {
+// startMonitor starts the executable again as a monitor, and gives it the crash output of the calling process.
+func startMonitor() (*monitor, error) {
 	path, err := getExecutablePath()
 	if err != nil {
 		return nil, err
@@ -59,7 +64,7 @@ func StartMonitor() (*Monitor, error) {
 		return nil, err
 	}
 	defer func() { _, _ = reader.Close(), writer.Close() }() // The monitor and the runtime have duplicates.
-	m := &Monitor{command: &exec.Cmd{Path: path, Args: []string{monitorName}, ExtraFiles: []*os.File{reader}}}
+	m := &monitor{command: &exec.Cmd{Path: path, Args: []string{monitorName}, ExtraFiles: []*os.File{reader}}}
 	if m.settingsPipe, err = m.command.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -77,36 +82,39 @@ func enableTracebackLabels() error {
 	return nil
 }
 
-// SendSettings keeps the settings of the monitor current. It returns once the monitor has exited, which the end of ctx causes.
-func (m *Monitor) SendSettings(ctx context.Context, getSettings func() MonitorSettings) error {
+// sendSettings keeps the settings of the monitor current. It returns once the monitor has exited, which the end of ctx causes.
+func (m *monitor) sendSettings(ctx context.Context, getSettings func() []MonitorSettings) error {
 	defer context.AfterFunc(ctx, func() { _ = m.command.Process.Kill() })()
 	exit := make(chan error, 1)
 	go func() { exit <- m.command.Wait() }()
-	for sentURLs, isFirst := []string(nil), true; ; isFirst = false {
-		if settings := getSettings(); isFirst || !slices.Equal(settings.PeerURLs, sentURLs) {
+	for sent := []MonitorSettings(nil); ; {
+		if settings := getSettings(); !reflect.DeepEqual(settings, sent) {
 			_ = json.NewEncoder(m.settingsPipe).Encode(settings) // It fails only after the exit.
-			sentURLs = settings.PeerURLs
+			sent = settings
 		}
 		select {
 		case err := <-exit:
+			if m.command.ProcessState.ExitCode() == endOfOutputCode {
+				return errOutputReplaced
+			}
 			return errors.Join(err, debug.SetCrashOutput(nil, debug.CrashOptions{}))
 		case <-time.After(settingsInterval):
 		}
 	}
 }
 
-// RunIfMonitor does not return in a process of StartMonitor. newPeerClient returns a client that authenticates as the node.
+// RunIfMonitor does not return in a process of startMonitor. newPeerClient returns a client that authenticates as the node.
 func RunIfMonitor(newPeerClient func(MonitorSettings) (*http.Client, error)) {
 	if len(os.Args) != 1 || os.Args[0] != monitorName {
 		return
 	}
 	// The signals of the process group are for the node, whose exit ends the crash output.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
-	var settings atomic.Pointer[MonitorSettings]
+	var settings atomic.Pointer[[]MonitorSettings]
 	settingsArrival := make(chan struct{})
 	go func() {
 		for decoder := json.NewDecoder(os.Stdin); ; {
-			var next MonitorSettings
+			var next []MonitorSettings
 			if decoder.Decode(&next) != nil {
 				return
 			}
@@ -121,7 +129,11 @@ func RunIfMonitor(newPeerClient func(MonitorSettings) (*http.Client, error)) {
 		go func() {
 			defer close(isPublished)
 			<-settingsArrival
-			publishReport(report, *settings.Load(), newPeerClient)
+			var publications sync.WaitGroup
+			for _, node := range *settings.Load() {
+				publications.Go(func() { publishReport(report, node, newPeerClient) })
+			}
+			publications.Wait()
 		}()
 		select {
 		case <-isPublished:
@@ -129,7 +141,7 @@ func RunIfMonitor(newPeerClient func(MonitorSettings) (*http.Client, error)) {
 		}
 	}
 	_, _ = io.Copy(io.Discard, output) // This lets the node exit.
-	os.Exit(0)
+	os.Exit(endOfOutputCode)
 }
 
 // publishReport ignores errors. A node that misses the report crashes at most once for the same cause.
