@@ -59,6 +59,8 @@ type Session struct {
 	cancel context.CancelCauseFunc
 	// bodyDeadline is that of the context of Client.RunTransaction.
 	bodyDeadline time.Time
+	// bodyContext is nil unless s runs the body of RunChild or StartChild.
+	bodyContext context.Context
 	// blockedCount counts the goroutines in an operation.
 	blockedCount atomic.Int32
 	// hasLostResult reports a result that was lost other than by a cancellation, so that no code has chosen to abort s.
@@ -265,6 +267,7 @@ func (s *Session) Abort(ctx context.Context) error {
 }
 
 func (s *Session) sendAbort(ctx context.Context) error {
+	s.parent.abortIfTimedOut()
 	cause := &Error{Code: CodeAborted, Message: "Session.Abort was called"}
 	s.markDiscarded(ctx)
 	s.updateState(func(state *sessionState) { state.markFailed(cause) })
@@ -320,6 +323,9 @@ func (s *Session) sendUntilDecided(ctx context.Context, request protocol.Request
 
 // sendOperation sends a request that must not run twice.
 func (s *Session) sendOperation(ctx context.Context, request protocol.Request) (protocol.Response, error) {
+	if request.Kind == protocol.RequestCancelChild {
+		s.abortIfTimedOut()
+	}
 	if cause := context.Cause(s.ctx); cause != nil {
 		if errors.Is(cause, ErrAlreadyCommitted) {
 			// A renewal has reported another holder's commit.

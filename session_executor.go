@@ -122,7 +122,7 @@ func (s *Session) runSubtransaction(ctx context.Context, future *sessionChild, b
 	}
 	child, err := s.beginChild(ctx, request)
 	if err == nil {
-		child.future = future
+		child.future, child.bodyContext = future, ctx
 		_, err = child.runBody(ctx, body)
 	}
 	return err

@@ -27,6 +27,19 @@ func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
 	return s.preventCommit(ctx, failure, addContextError(ctx, failure))
 }
 
+// abortIfTimedOut precedes each discard inside s, which may be nil. The timeout of s or of an ancestor may have caused
+// that discard, so the coordinator must learn of it first, while the required operations are still held.
+func (s *Session) abortIfTimedOut() {
+	switch {
+	case s == nil:
+	case s.bodyContext != nil && hasTimedOut(s.bodyContext):
+		s.recordFailure(txerror.NewTimeout(CodeCanceled, "the subtransaction has reached the deadline of its context"))
+		_ = s.Abort(s.bodyContext) // A failed abort prevents the commit of the parent.
+	default:
+		s.parent.abortIfTimedOut()
+	}
+}
+
 // preventCommit fails s with failure, which is the only way left to undo one of its operations. It returns
 // operationErr for that operation's caller, or an unknown outcome if s may commit nevertheless.
 func (s *Session) preventCommit(ctx context.Context, failure, operationErr error) error {

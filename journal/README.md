@@ -356,6 +356,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`bootstrap` connected one node to every other](bug-bootstrap-connects-to-every-node.md)
 - [Two smaller faults of contexts and signals](bug-child-context-and-commit-signal.md)
 - [A closed connection to S3 was reported as a damaged backup](bug-closed-download-reported-as-damage.md)
+- [A discard that a timeout had caused hid that timeout](bug-discard-after-timeout-hides-required-operation.md)
 - [An emptied destination stayed "restorable", and the job copied nothing again](bug-emptied-destination-reported-restorable.md)
 - [A destination refused the backups of a side with the same counter](bug-equal-counter-refuses-backups.md)
 - [A procedure that failed at its deadline did not count as timed out](bug-error-at-deadline-hides-required-operation.md)

@@ -1,6 +1,8 @@
 package activity
 
 import (
+	"time"
+
 	"cmp"
 	"slices"
 
@@ -80,6 +82,8 @@ type childExtra struct {
 	abortArguments string
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
+	// contextDeadline is that of the context of a local child, as a reading of the monotonic clock, or nil.
+	contextDeadline *time.Duration
 }
 
 var defaultExtra childExtra

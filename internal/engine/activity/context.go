@@ -69,7 +69,7 @@ type localDeadline struct {
 // checkLocalDeadline precedes the failure of a body of t. Code that waits until its context's deadline, as a socket does,
 // can fail before the engine's clock has advanced. That is a timeout, and must not discard a required operation.
 func (t *tree) checkLocalDeadline() {
-	if t.localDeadline != nil && t.runtime.env.ReadMonotonicClock() >= t.localDeadline.monotonic && t.checkFence() {
+	if t.top.hasPassedDeadline() && t.checkFence() {
 		t.fenceTree(t.describeExpiry(t.timeoutAt))
 	}
 }
@@ -160,6 +160,29 @@ func (c *Child) bindContext(ctx context.Context) {
 	} else {
 		unbind()
 	}
+}
+
+// setBoundContext records the context with which the local child a has started.
+func (a *Activity) setBoundContext(caller *callerContext) {
+	if a.boundContext = caller.ctx; caller.deadline.IsZero() {
+		return
+	}
+	// This reading comes first, so that the result is not after the deadline.
+	now := a.tree.runtime.env.ReadMonotonicClock()
+	if timeout := caller.getTimeout(a.tree); timeout > 0 {
+		a.self.ensureExtra().contextDeadline = new(now + timeout)
+	}
+}
+
+// hasPassedDeadline reports whether the code of a may have seen its deadline pass, which can precede the fence of a.
+func (a *Activity) hasPassedDeadline() bool {
+	var deadline *time.Duration
+	if a.self != nil {
+		deadline = a.self.getExtra().contextDeadline
+	} else if a.tree.localDeadline != nil {
+		deadline = &a.tree.localDeadline.monotonic
+	}
+	return deadline != nil && a.tree.runtime.env.ReadMonotonicClock() >= *deadline
 }
 
 // checkBoundContext fences a if the context of its body has ended, so that the body cannot see that end

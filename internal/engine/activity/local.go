@@ -43,7 +43,7 @@ func (a *Activity) StartChildContext(ctx context.Context, body Body) *Child {
 	return a.startFuture(ctx, func(c *Child, caller callerContext) {
 		a.startLocal(c, wrapBody(body), nil, caller.err)
 		if c.local != nil {
-			c.local.boundContext = caller.ctx
+			c.local.setBoundContext(&caller)
 		}
 	})
 }
@@ -60,7 +60,8 @@ func (a *Activity) RunChildContext(ctx context.Context, body Body) ([]byte, erro
 	defer r.unlockEngine()
 	a.openLocal(c, caller.err)
 	if c.local != nil {
-		c.local.procedure, c.local.boundContext = wrapBody(body), caller.ctx
+		c.local.procedure = wrapBody(body)
+		c.local.setBoundContext(&caller)
 		a.blockedCount++
 		c.bindContext(caller.ctx)
 		r.runUnlocked(c.local.runBody)

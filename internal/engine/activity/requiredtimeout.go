@@ -26,10 +26,11 @@ const (
 )
 
 // addRequiredCount adds delta, which is 1 or -1, to the number of operations and children through which a holds a
-// required operation. The count of a failed activity stays as it was at the failure.
+// required operation. The count of a failed activity stays as it was at the failure. It does not fall after the
+// deadline either, because the timeout may have caused that discard, and must still find the operation.
 func (a *Activity) addRequiredCount(delta int32) {
 	switch {
-	case a.err != nil:
+	case a.err != nil || delta < 0 && a.hasPassedDeadline():
 	case a.self != nil:
 		a.self.setRequiredCount(a.self.requiredCount + delta)
 	case a.tree.root == nil:

@@ -54,3 +54,51 @@ func TestErrorAtDeadlineHidesRequiredOperation(t *testing.T) {
 		}
 	})
 }
+
+// Each body discards a successful required operation only because its subtransaction has timed out.
+func TestDiscardAfterTimeoutHidesRequiredOperation(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+		client := cluster.Dial(0)
+		_, key, _ := fixture.NewKeys(t)
+		fixture.RequireNoError(t, fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, key, 0) }))
+		addRequired := func(ctx context.Context, tx *fencetx.Tx) error {
+			return tx.Add(ctx, key, 1, 0, 999, fencetx.Required())
+		}
+		cancelAtTimeout := func(ctx context.Context, tx *fencetx.Tx) error {
+			defer fixture.ClosureProcedure.Start(ctx, tx, key, fixture.StoreClosure(addRequired)).Cancel()
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		for name, body := range map[string]fixture.TxFunc{
+			"deferred Cancel": cancelAtTimeout,
+			"deferred Cancel in a child without the deadline": func(outer context.Context, tx *fencetx.Tx) error {
+				return tx.RunChild(context.WithoutCancel(outer), func(ctx context.Context, tx *fencetx.Tx) error {
+					defer fixture.ClosureProcedure.Start(ctx, tx, key, fixture.StoreClosure(addRequired)).Cancel()
+					<-outer.Done()
+					return outer.Err()
+				})
+			},
+			"error of a child without the deadline": func(outer context.Context, tx *fencetx.Tx) error {
+				return tx.RunChild(context.WithoutCancel(outer), func(ctx context.Context, tx *fencetx.Tx) error {
+					err := addRequired(ctx, tx)
+					<-outer.Done()
+					return errors.Join(err, outer.Err())
+				})
+			},
+		} {
+			root := func(ctx context.Context, tx *fencetx.Tx) error {
+				childContext, cancel := context.WithTimeout(ctx, callTimeout)
+				defer cancel()
+				_ = tx.RunChild(childContext, body)
+				return nil
+			}
+			for range 5 {
+				procedureErr, sessionErr := fixture.RunRoot(ctx, client, root), client.RunTransaction(ctx, root)
+				if !errors.Is(procedureErr, fencetx.ErrInvalidArgument) || !errors.Is(sessionErr, fencetx.ErrInvalidArgument) {
+					t.Errorf("%s: the procedure returned %v and the session %v, expected two refusals", name, procedureErr, sessionErr)
+				}
+			}
+		}
+	})
+}

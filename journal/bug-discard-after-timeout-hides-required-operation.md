@@ -1,0 +1,16 @@
+# A discard that a timeout had caused hid that timeout
+
+**Found by** a model-labelled tester of the clients, without a fault, in 20 of 20 runs.
+
+**Symptom.** A `RunChild` with a timeout started a call with a required debit, and had `defer future.Cancel()`. The child timed out, its parent ignored the error, and the order committed without the debit. It happened in procedures and in sessions.
+
+**Cause.** The body sees its deadline before the engine or the coordinator does. Its `Cancel` discarded the operation, so the timeout then found none.
+
+**Why not a check in `Cancel`.** That would have been the third guard for one race, after those in operations and [at a body's return](bug-error-at-deadline-hides-required-operation.md). My first test with other discards showed the same loss for an inner child that returns an error.
+All discards pass through one counter, so the rule is now there: **the count of a subtransaction's required operations does not fall after its deadline,** by a new reading of the clock. The order in which the timeout and the discard are noticed no longer matters.
+
+A session's coordinator does not know the deadline. Sending it with `BeginChild` would only move the race into the network. So the session checks its ancestors before each cancellation or abort of a child, and first aborts one that has timed out.
+
+**Cost.** One reading of the clock and one small allocation for each local child with a deadline of its own.
+
+**Test.** `TestDiscardAfterTimeoutHidesRequiredOperation` failed in all 15 rounds. It has a mutant for each side.
