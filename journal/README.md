@@ -363,6 +363,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [One wrong clock and one restart dated all later points tomorrow](bug-future-clock-mislabels-points.md)
 - [A gap ended below the commits that it had lost](bug-gap-ends-below-lost-commits.md)
 - [After a change of keys, the new key could not restore an incremental backup](bug-increment-for-new-recipient.md)
+- [A failover after a split lost points of a continuous backup](bug-interrupted-base-loses-points.md)
 - [A late machine kept its shard beside idle cores](bug-late-machine-keeps-its-shard.md)
 - [A node that joined after a recovery waited for a lost node](bug-later-node-awaits-lost-node.md)
 - [A restarted node seemed to use 5.5 cores](bug-load-after-injected-crash.md)

@@ -11,9 +11,9 @@ The queue has room for an hour at any interval. It had 3,600 points, which are s
 `--list` now derives the periods from the lists of files, and reads a few headers for each round. Each point names the first point after the last gap, in the new field `periodStart`.
 To read every header would take 2.6 million requests for 30 days. A base that was never finished is no longer called damage.
 
-**Open**, as `interrupted-base-loses-points`. A view dies with its leader, and the collector's knowledge of it with the collector. That would explain 21 points that stayed incomplete after splits and power losses in another run.
-A later base cannot replace it, because segments have no earlier values. A fix needs chains that continue across a split, or views that followers keep. Neither was tried.
+**Left open** then, as `interrupted-base-loses-points`. A view dies with its leader, and the collector's knowledge of it with the collector. That would explain 21 points that stayed incomplete after splits and power losses in another run.
+A later base cannot replace it, because segments have no earlier values. A fix needs chains that continue across a split, or views that followers keep. [The first is now built](bug-interrupted-base-loses-points.md).
 
 **Cost.** During an outage a view keeps replaced files on its shard's disk. `--list` makes one request for each 1,000 points, 16 at a time.
 
-**Tests.** `TestSplitsDuringOutageLeaveNoGap`, `TestFailedUploadOfBaseLeavesNoGap`, `TestListingOmitsMomentsWithoutBase` and `TestPeriodsHaveExactlyTheRestorablePoints`. `TestFailoverDuringBaseLeavesNoGap` is expected to fail.
+**Tests.** `TestSplitsDuringOutageLeaveNoGap`, `TestFailedUploadOfBaseLeavesNoGap`, `TestListingOmitsMomentsWithoutBase` and `TestPeriodsHaveExactlyTheRestorablePoints`.

@@ -134,10 +134,10 @@ func (c *catalog) findLastIntactPoint(ctx context.Context, limit uint64) (*Point
 // earlier one without that defect, or nil.
 func (c *catalog) findLatestPoint(ctx context.Context, point *Point) (*Point, error) {
 	for {
-		firstIncomplete := point.Number + 1
+		firstIncomplete, bases := point.Number+1, c.bases.findBases(point)
 		for _, state := range point.Shards {
-			if state.Base.Number < state.Start && c.bases.findBase(point, state) == 0 {
-				firstIncomplete = min(firstIncomplete, state.Start)
+			if state.Base.Number < state.Start && bases[state.Shard].number == 0 {
+				firstIncomplete = min(firstIncomplete, state.getChainStart())
 			}
 		}
 		if firstIncomplete > point.Number {

@@ -4,6 +4,7 @@
 // each interval and stores a segment: the value at that timestamp of every record that may have changed since the
 // previous point. From time to time, and whenever a shard cannot list its changes, it also stores a base: all records
 // of one shard at a point. A shard's state at a point is a base and the segments after it, up to that point.
+// After a split that base can be one of the source from before it (origin.go).
 //
 // Invariants:
 //   - Each segment names its predecessor, and is stored only if no segment has its number. So the segments form one

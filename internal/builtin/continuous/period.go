@@ -75,11 +75,11 @@ func (p *Period) overlapsAny(others []Period) bool {
 // findUniformRange returns a positive number from which either all points up to last have their files and no gap between
 // them, or none has its files.
 func (c *catalog) findUniformRange(ctx context.Context, last *Point) (firstNumber uint64, isRestorable bool, _ error) {
-	firstBase, lastBase := last.Number, uint64(0)
+	firstBase, lastBase, bases := last.Number, uint64(0), c.bases.findBases(last)
 	for _, state := range last.Shards {
-		base := c.bases.findBase(last, state)
+		base := bases[state.Shard].number
 		if base == 0 {
-			return min(max(state.Start, 1), last.Number), false, nil
+			return min(max(state.getChainStart(), 1), last.Number), false, nil
 		}
 		firstBase, lastBase = min(firstBase, base), max(lastBase, base)
 	}

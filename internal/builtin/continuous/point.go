@@ -53,10 +53,14 @@ type ShardState struct {
 	Shard ident.GroupID `json:"shard"`
 	Site  string        `json:"site"`
 	Epoch uint64        `json:"epoch,omitempty"`
-	// Start is the number of the last point whose segment lacks the shard's changes. No earlier base is of use.
+	// Start is the number of the last point whose segment lacks the shard's changes, or follows its split. No earlier base
+	// is of use, except through Origin.
 	Start uint64 `json:"start"`
 	// Base is the last base that was known to be stored. It may precede Start.
 	Base storedBase `json:"base,omitzero"`
+	// Origin is zero unless a shard of a split has yet to store a base. OriginEnd is the last point at which it became zero.
+	Origin    Origin `json:"origin,omitzero"`
+	OriginEnd uint64 `json:"originEnd,omitempty"`
 }
 
 // storedBase is zero for no base.

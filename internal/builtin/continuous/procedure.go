@@ -69,7 +69,9 @@ type shardRequest struct {
 	protocol.Owner
 	// Since is the timestamp of the previous point, or 0 if the shard's state does not continue that point.
 	Since clock.Timestamp
-	Base  basePolicy
+	// SplitTarget, unless 0, has received records of the shard since that point.
+	SplitTarget ident.GroupID `json:",omitempty"`
+	Base        basePolicy
 }
 
 // shardPin is the result of actionPinShard.
@@ -198,7 +200,7 @@ func pinShard(a *activity.Activity, q request) ([]byte, error) {
 func pinChanges(a *activity.Activity, q request) (pin shardPin, _ error) {
 	shard := q.Shards[0]
 	// With Since 0 the pin reports lost changes, but still checks the epoch.
-	view, err := a.PinChanges(q.Changes.Token, shard.Epoch, shard.Since, viewTimeout)
+	view, err := a.PinChanges(q.Changes.Token, shard.Epoch, shard.Since, shard.SplitTarget, viewTimeout)
 	if errors.Is(err, protocol.ErrChangesLost) {
 		return pin, nil
 	} else if err != nil {

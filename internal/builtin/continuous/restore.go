@@ -35,8 +35,8 @@ type Plan struct {
 	// SkippedCount is the number of later points that SelectLatest has passed over, because their bases are unfinished.
 	SkippedCount uint64
 	destination  *Destination
-	// bases has the point number of each shard's base.
-	bases map[ident.GroupID]uint64
+	// bases has the base of each shard. The shards of a split may share one.
+	bases map[ident.GroupID]baseReference
 }
 
 // SelectLatest plans the restore of the last point whose bases were finished.
@@ -153,9 +153,9 @@ func describeGap(at time.Time, before, after *Point) string {
 }
 
 func (c *catalog) planRestore(point *Point) (*Plan, error) {
-	plan := &Plan{Point: point, destination: c.Destination, bases: map[ident.GroupID]uint64{}}
+	plan := &Plan{Point: point, destination: c.Destination, bases: c.bases.findBases(point)}
 	for _, state := range point.Shards {
-		if plan.bases[state.Shard] = c.bases.findBase(point, state); plan.bases[state.Shard] == 0 {
+		if plan.bases[state.Shard].number == 0 {
 			newError := backup.NewDamaged
 			if state.Base.Number < state.Start {
 				newError = newArgumentError
@@ -180,8 +180,8 @@ func (p *Plan) VisitRecords(ctx context.Context, visit func(site string, records
 	m := &merger{plan: p, visit: visit, isReplaced: map[keyDigest]struct{}{}, seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
 	points, err := m.mergeSegments(ctx)
 	for _, state := range p.Shards {
-		if err == nil {
-			err = m.mergeBase(ctx, points[p.bases[state.Shard]], state.Shard)
+		if base := p.bases[state.Shard]; err == nil && base.shard == state.Shard {
+			err = m.mergeBase(ctx, points[base.number], state.Shard)
 		}
 	}
 	return err
@@ -201,8 +201,8 @@ type merger struct {
 // mergeSegments returns the points of the plan's bases by number.
 func (m *merger) mergeSegments(ctx context.Context) (map[uint64]*Point, error) {
 	points := map[uint64]*Point{}
-	for _, number := range m.plan.bases {
-		points[number] = nil
+	for _, base := range m.plan.bases {
+		points[base.number] = nil
 	}
 	firstNumber, expectedID := slices.Min(slices.Collect(maps.Keys(points))), m.plan.Header.ID
 	var opened []<-chan openedFile
@@ -224,10 +224,11 @@ func (m *merger) mergeSegments(ctx context.Context) (map[uint64]*Point, error) {
 			}
 			return err
 		}, func(shard ident.GroupID, records *wire.Reader) error {
-			if baseNumber, isNeeded := m.plan.bases[shard]; !isNeeded || baseNumber >= number {
+			base, isNeeded := m.plan.bases[shard]
+			if !isNeeded || base.number >= number {
 				return nil
 			}
-			return m.mergePage(shard, records, true)
+			return m.mergePage(base.shard, records, true)
 		})
 		if err != nil {
 			return nil, err

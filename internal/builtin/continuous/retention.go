@@ -82,11 +82,12 @@ func (c *catalog) removeExpiredFiles(ctx context.Context, last *Point, retention
 	var expired []string
 	for shard, numbers := range c.bases {
 		var needed uint64
+		var originBase baseReference
 		if state := oldest.findShard(shard); state != nil {
-			needed = c.bases.findBase(oldest, *state)
+			needed, originBase = c.bases.findBase(oldest, *state), c.bases.findOriginBase(state.Origin)
 		}
 		for _, number := range numbers {
-			if number == needed {
+			if number == needed || originBase == (baseReference{shard, number}) {
 				firstNeeded = min(firstNeeded, number)
 			} else if number <= oldest.Number {
 				expired = append(expired, getBaseName(number, shard))

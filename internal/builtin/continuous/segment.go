@@ -18,7 +18,7 @@ const (
 	// maxOutageDuration is how long points and the views of their bases wait for the destination.
 	maxOutageDuration = time.Hour
 	// shardStateBytes is the memory of a ShardState in a queued segment.
-	shardStateBytes = 64
+	shardStateBytes = 96
 	// A request to the destination may take storeTimeout, and one more second for each minBytesPerSecond.
 	storeTimeout      = 30 * time.Second
 	minBytesPerSecond = 1 << 20

@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -49,6 +50,8 @@ type session struct {
 	storedNumber atomic.Uint64
 	// changeToken names the views of the changes, each of which replaces the last. baseToken changes when a view is adopted.
 	changeToken, baseToken uint64
+	// pinsOriginBases makes the point pin a base of each shard with an Origin.
+	pinsOriginBases bool
 
 	queue       chan *segment
 	queuedBytes *semaphore.Weighted
@@ -200,6 +203,11 @@ func (s *session) takePoint(ctx context.Context, isRetry bool) error {
 	if err := json.Unmarshal(result, &pins); err != nil {
 		return err
 	}
+	if !s.pinsOriginBases && s.hasUnpinnedMember(point, pins) {
+		s.pinsOriginBases = true
+		defer func() { s.pinsOriginBases = false }()
+		return s.takePoint(ctx, isRetry)
+	}
 	next, err := s.readSegment(ctx, point, pins)
 	if err != nil {
 		return err
@@ -247,6 +255,7 @@ func (s *session) planPoint(now time.Time, isRetry bool) (*Point, request) {
 		}
 		point.Shards, q.Shards = append(point.Shards, state), append(q.Shards, shard)
 	}
+	s.continueOrigins(layout, previous, point, q.Shards)
 	return point, q
 }
 
@@ -270,6 +279,7 @@ func (s *session) readSegment(ctx context.Context, point *Point, pins []shardPin
 		state := &point.Shards[index]
 		if !pin.HasChanges || next.byteCount+int64(pin.ByteCount) > s.MaxQueuedBytes {
 			state.Start = point.Number
+			point.endOrigin(state.Origin)
 			continue
 		}
 		next.byteCount += int64(pin.ByteCount)
@@ -286,6 +296,8 @@ func (s *session) readSegment(ctx context.Context, point *Point, pins []shardPin
 			})
 		}
 	}
+	// The target of a split has a higher ID than its source.
+	slices.SortStableFunc(next.pages, func(left, right *changePage) int { return cmp.Compare(right.shard, left.shard) })
 	point.Round.ChangeBytes += next.byteCount
 	return next, group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/shard"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -56,10 +57,10 @@ func (a *Activity) PinView(id protocol.ViewID, prefix protocol.Prefix, epoch uin
 }
 
 // PinChanges is PinView for the records that may have changed after the timestamp since. It returns the view.
-func (a *Activity) PinChanges(token, epoch uint64, since clock.Timestamp, idleTimeout time.Duration) (*shard.View, error) {
+func (a *Activity) PinChanges(token, epoch uint64, since clock.Timestamp, splitTarget ident.GroupID, idleTimeout time.Duration) (*shard.View, error) {
 	id := protocol.ViewID{Token: token, Timestamp: a.tree.age}
 	err := a.runPin(func(leader *shard.Leader) (*shard.Pin, *txerror.Error) {
-		return leader.BeginChangePin(id, epoch, since, idleTimeout, a.tree.getWriters())
+		return leader.BeginChangePin(id, epoch, since, splitTarget, idleTimeout, a.tree.getWriters())
 	})
 	if err != nil {
 		return nil, err

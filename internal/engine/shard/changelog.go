@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/shardmap"
 	"github.com/galloway-freight/fencetx/internal/engine/lock"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
@@ -48,6 +49,18 @@ type changeBlock struct {
 func (c *changeLog) setEnabled(isEnabled bool) {
 	if isEnabled != c.isEnabled {
 		*c = changeLog{isEnabled: isEnabled, since: c.reading, reading: c.reading}
+	}
+}
+
+// inheritedJob is the value of protocol.BackupJobKey with which the source of a split passes its job to the target.
+var inheritedJob = protocol.Value{Kind: protocol.ValueCounter}
+
+// applyJobWrite takes the stored value of protocol.BackupJobKey. The target of a split has had no commit before the cut.
+func (c *changeLog) applyJobWrite(value []byte) {
+	if len(value) > 0 && protocol.ValueKind(value[0]) == inheritedJob.Kind {
+		*c = changeLog{isEnabled: true, reading: c.reading}
+	} else {
+		c.setEnabled(len(value) > 0)
 	}
 }
 
@@ -103,21 +116,32 @@ func (l *Leader) CheckBackupSource() *txerror.Error {
 
 // BeginChangePin is BeginPin for a view of only the records that may have changed after the timestamp since. The
 // change log takes the place of the store in the Pin's copy, so the Pin fails with protocol.ErrChangesLost unless the
-// log reaches back that far.
-func (l *Leader) BeginChangePin(id protocol.ViewID, epoch uint64, since clock.Timestamp, idleTimeout time.Duration, writers *ident.GroupSet) (*Pin, *txerror.Error) {
+// log reaches back that far. splitTarget is 0, or the target of the shard's last split, if that has followed since. The
+// view then also has the moved records that changed before the cut.
+func (l *Leader) BeginChangePin(id protocol.ViewID, epoch uint64, since clock.Timestamp, splitTarget ident.GroupID, idleTimeout time.Duration,
+	writers *ident.GroupSet) (*Pin, *txerror.Error) {
+	changes, layout := &changeCopy{since: since}, l.env.Topology
+	if splitTarget != 0 {
+		if !layout.HasGroup(splitTarget) || layout.IsSplitUnfinished(splitTarget) || layout.GetOwnershipEpoch(splitTarget) != epoch {
+			return nil, txerror.New(txerror.Unavailable, "the topology at shard %s lacks ownership epoch %d of group %d", l.getName(), epoch, splitTarget)
+		}
+		changes.moved = new(layout.GetOwnership(splitTarget))
+	}
 	if since >= id.Timestamp {
 		return nil, txerror.New(txerror.Unavailable, "snapshot timestamp %d is not above %d, that of the previous point", id.Timestamp, since)
 	}
 	p, err := l.BeginPin(id, "", epoch, idleTimeout, writers)
 	if err == nil {
-		p.changes = &changeCopy{since: since}
+		p.changes = changes
 	}
 	return p, err
 }
 
 // changeCopy is the part of the change log that a Pin needs.
 type changeCopy struct {
-	since  clock.Timestamp
+	since clock.Timestamp
+	// moved is nil, or what a split has taken from the shard after since.
+	moved  *shardmap.Ownership
 	blocks []changeBlock
 	// later has the writes that the second sweep has yet to examine.
 	later []changeBlock
@@ -158,25 +182,36 @@ func (p *Pin) finishChangeView() {
 	changes, captured, ownership := p.changes, p.overlay, p.view.ownership
 	p.view.getChangePages = sync.OnceValue(func() [][]byte {
 		var changed writeSet
+		// Only the writes before the cut count. The later ones erase the shard's copy.
+		var movedWrites []write
 		for _, block := range changes.blocks {
 			for r := (wire.Reader{Data: block.Data}); r.HasMore(); {
 				reading, key, value := readLoggedWrite(&r)
-				if reading > changes.since {
-					changed.putWrite(&write{key: key, value: value, hash: hashStoredKey(key)})
+				switch logged := (write{key: key, value: value, hash: hashStoredKey(key)}); {
+				case reading <= changes.since:
+				case protocol.Space(key[0]) == protocol.SpaceMetadata:
+					if string(key[1:]) == protocol.OwnershipKey.Name {
+						changed.putAll(movedWrites)
+						movedWrites = nil
+					}
+				case ownership.isInitial || ownership.ownsKey(decodeStoredKey(key)):
+					changed.putWrite(&logged)
+				case changes.moved != nil && protocol.OwnsKey(changes.moved, decodeStoredKey(key)):
+					movedWrites = append(movedWrites, logged)
 				}
 			}
 		}
 		for w := range captured.iterateWrites() {
 			changed.putWrite(&write{key: w.Key, value: w.Value, hash: hashStoredKey(w.Key)})
 		}
-		return encodeChangePages(&changed, &ownership)
+		return encodeChangePages(&changed)
 	})
 }
 
-func encodeChangePages(changed *writeSet, ownership *ownershipCache) (pages [][]byte) {
+func encodeChangePages(changed *writeSet) (pages [][]byte) {
 	page, start := wire.Writer{Data: make([]byte, 0, changed.byteCount)}, 0
 	for w := range changed.iterateWrites() {
-		if protocol.Space(w.Key[0]) == protocol.SpaceMetadata || !ownership.isInitial && !ownership.ownsKey(decodeStoredKey(w.Key)) {
+		if protocol.Space(w.Key[0]) == protocol.SpaceMetadata {
 			continue
 		}
 		page.PutByte(w.Key[0])

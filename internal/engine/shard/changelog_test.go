@@ -28,7 +28,7 @@ func newChangeFixture(t *testing.T, seed uint64) *pinFixture {
 
 // readChanges pins the changes from since to timestamp, with random events between the steps.
 func (f *pinFixture) readChanges(since, timestamp clock.Timestamp) (map[protocol.Key]protocol.Value, *txerror.Error) {
-	pin, err := f.leader.BeginChangePin(protocol.ViewID{Token: 1, Timestamp: timestamp}, 0, since, time.Minute, nil)
+	pin, err := f.leader.BeginChangePin(protocol.ViewID{Token: 1, Timestamp: timestamp}, 0, since, 0, time.Minute, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,9 @@ func (l *Leader) cutSource() {
 	for change := range c.changed.iterateWrites() {
 		putStoredWrite(pages.beginItem(), change.Key, change.Value)
 	}
+	if l.replica.HasBackupJob() {
+		putRecordWrite(pages.beginItem(), protocol.BackupJobKey, inheritedJob)
+	}
 	moved, err := l.putMovedLocks(&pages)
 	if err != nil {
 		l.reportFailure(err)

@@ -86,7 +86,7 @@ func (s *recordStore) stageWrite(key, value []byte) {
 			s.freedBytes += int(protocol.GetValue(&wire.Reader{Data: value}).Counter)
 		}
 		if string(key[1:]) == protocol.BackupJobKey.Name {
-			s.changes.setEnabled(len(value) > 0)
+			s.changes.applyJobWrite(value)
 		}
 	}
 	if s.changes.isEnabled {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,9 +79,55 @@ func TestFailoverDuringBaseLeavesNoGap(t *testing.T) {
 		j.RestartNode(1)
 		j.WaitReady()
 		restoreDestination()
+		j.checkWithoutGap(j.startedAt)
+		j.checkListedPeriods(1)
+	})
+}
+
+// Two splits of one shard between two points leave no chain that their shards could continue.
+func TestFailoverAfterLostChangesLeavesNoGap(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		j := startJob(t, fencetxtest.Options{}, "--interval", "5s")
+		restoreDestination := j.hideDestination()
+		for range 2 {
+			j.runCommand(0, "serves", "topology", "split", "site-02/shard-1")
+		}
+		time.Sleep(6 * time.Second)
+		j.RestartNode(1)
+		j.WaitReady()
+		restoreDestination()
+		time.Sleep(6 * time.Second)
 		refusals := j.load.CheckPeriod(j.destination, j.startedAt, j.waitUntilCurrent(), checkStep)
 		knownbug.ExpectFailure(t, "interrupted-base-loses-points", errors.Join(refusals...))
 		j.checkListedPeriods(2)
+	})
+}
+
+// The second and third splits divide a source and a target that have no base yet. The test then removes all later bases.
+func TestPointsAfterSplitsNeedNoNewBase(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		j := startBusyJob(t, 15*time.Millisecond, fencetxtest.Options{})
+		firstBases, restoreDestination := j.listBases(), j.hideDestination()
+		for _, shard := range []string{"site-02/shard-1", "site-02/shard-1", "site-02/shard-2"} {
+			time.Sleep(1700 * time.Millisecond)
+			j.runCommand(0, "serves", "topology", "split", shard)
+		}
+		time.Sleep(2 * time.Second)
+		endedAt := time.Now()
+		j.load.Stop()
+		restoreDestination()
+		j.waitUntilCurrent()
+		j.runCommand(0, "stopped", "backup", "--stop")
+		for _, path := range j.listBases() {
+			if !slices.Contains(firstBases, path) {
+				storagetest.RequireNoError(t, os.Remove(path))
+			}
+		}
+		if refusals := j.load.CheckPeriod(j.destination, j.startedAt, endedAt, checkStep); len(refusals) > 0 {
+			t.Fatalf("%d times are refused: %v", len(refusals), refusals)
+		}
+		j.checkListedPeriods(1)
+		j.checkRestore(endedAt)
 	})
 }
 

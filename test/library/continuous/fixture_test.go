@@ -113,9 +113,13 @@ type job struct {
 }
 
 func startJob(t *testing.T, options fencetxtest.Options, flags ...string) *job {
+	return startBusyJob(t, transferPause, options, flags...)
+}
+
+func startBusyJob(t *testing.T, pause time.Duration, options fencetxtest.Options, flags ...string) *job {
 	j := &job{cluster: startCluster(t, options), directory: filepath.Join(t.TempDir(), "backup")}
 	j.destination = &continuous.Destination{Tree: objectstore.NewTree(nil, j.directory)}
-	j.load = continuoustest.StartLoad(t, j.Dial(), j.GetSites(), transferPause)
+	j.load = continuoustest.StartLoad(t, j.Dial(), j.GetSites(), pause)
 	time.Sleep(time.Second)
 	j.runCommand(0, "restorable up to", append([]string{"backup", "--continuous", j.getURL()}, flags...)...)
 	j.startedAt = time.Now()
