@@ -237,6 +237,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
 - [B135: crashes that the monitor did not report](bug-135-other-crashes.md)
 - [B136: a slow or looping index function stops every node](bug-136-index-function-stalls-node.md)
+- [B136: a slow index function delayed checkpoints and other indexes](bug-136-slow-index-function.md)
 - [A node's crash froze the TypeScript client's process](bug-137-reset-freezes-typescript.md)
 - [Valid requests took a node past its memory limit](bug-138-requests-exceed-memory-limit.md)
 - [An idle node refused work for good](bug-139-idle-node-stays-overloaded.md)

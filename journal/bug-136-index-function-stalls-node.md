@@ -25,7 +25,7 @@ Ticks are counted instead of time, so that a pause of the process is no timeout.
 
 Each indexed record is copied once more. `BenchmarkCheckpoint`, which runs without timeouts, took 2.9 to 3.7 µs of CPU for each record, and 3.1 to 3.7 µs before, on a busy machine.
 
-A function that is slow but returns still delays the node's checkpoints by its running time, and `status` does not say so. Nothing contains a stack overflow in an index function, which would end each replica's node.
+Later fixes cover a [slow function](bug-136-slow-index-function.md) and a [stack overflow](bug-135-other-crashes.md).
 
 ## Tests
 

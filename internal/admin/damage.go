@@ -21,6 +21,10 @@ func listDamage(nodes []*adminv1.NodeStatus) (problems []string) {
 				problems = append(problems, fmt.Sprintf("%s fails reads of an index, because %s; change or delete that record, "+
 					"or correct the function and rename the index", replica.Group, replica.IndexFailure))
 			}
+			if replica.IndexLag != "" && replica.Leader == node.Name {
+				problems = append(problems, fmt.Sprintf("%s is behind with an index, whose reads are slow or fail meanwhile, because %s; "+
+					"make that function faster", replica.Group, replica.IndexLag))
+			}
 			if replica.IsDigestDisputed {
 				problems = append(problems, subject+" has other records than another replica, and no quorum confirms them")
 			}

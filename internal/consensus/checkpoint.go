@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus/entrylog"
+	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
@@ -41,10 +42,10 @@ type checkpointState struct {
 	// checkpoint is nil unless one is being written.
 	checkpoint *pendingCheckpoint
 	// The next checkpoint is due when any of these limits is reached.
-	checkpointAt                          time.Duration
-	bytesSinceCheckpoint, checkpointBytes int
-	checkpointLogBytes, fullDiskLogBytes  int64
-	isCheckpointRequested                 bool
+	checkpointAt                                time.Duration
+	bytesSinceCheckpoint, checkpointBytes       int
+	checkpointLogBytes, fullDiskLogBytes        int64
+	isCheckpointRequested, isCheckpointAdvanced bool
 }
 
 type pendingCheckpoint struct {
@@ -192,7 +193,7 @@ func (g *group) scheduleCheckpoint() {
 	// A group with little traffic must not retain the log of the others.
 	g.checkpointLogBytes = h.wal.appendedBytes + 2*int64(len(h.groups))*int64(h.config.CheckpointBytes)
 	g.fullDiskLogBytes = h.wal.estimateDiskBytes() + fullDiskLogBytes
-	g.bytesSinceCheckpoint, g.isCheckpointRequested = 0, false
+	g.bytesSinceCheckpoint, g.isCheckpointRequested, g.isCheckpointAdvanced = 0, false, false
 }
 
 // ExpediteCheckpoints makes the next checkpoint of each group due after an eighth of CheckpointBytes, so that its machine
@@ -200,6 +201,13 @@ func (g *group) scheduleCheckpoint() {
 func (h *Host) ExpediteCheckpoints() {
 	for _, g := range h.groups {
 		g.checkpointBytes = min(g.checkpointBytes, max(h.config.CheckpointBytes/8, g.stateChunkCount*h.config.SnapshotChunkBytes))
+	}
+}
+
+// AdvanceCheckpoint makes the next checkpoint of a group due, also without a new entry, unless one is in progress.
+func (h *Host) AdvanceCheckpoint(id ident.GroupID) {
+	if g := h.groupsByID[id]; g != nil && g.checkpoint == nil {
+		g.checkpointAt, g.isCheckpointAdvanced = min(g.checkpointAt, h.now), true
 	}
 }
 
@@ -211,7 +219,7 @@ func (g *group) isCheckpointDue() bool {
 	if g.isDigestProposed && g.isDigestOmitted && !g.isCheckpointRequested {
 		return false
 	}
-	if g.appliedIndex == g.manifest.last.Index && g.firstPosition == g.log.GetPositionAfter(g.appliedIndex) {
+	if g.appliedIndex == g.manifest.last.Index && g.firstPosition == g.log.GetPositionAfter(g.appliedIndex) && !g.isCheckpointAdvanced {
 		return false
 	}
 	if g.detached != nil {

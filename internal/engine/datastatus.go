@@ -30,6 +30,8 @@ type DataStatus struct {
 	ShardsAwaitingTopology []ident.GroupID
 	// IndexFailures has the result of shard.Replica.GetIndexFailure for each shard that has one.
 	IndexFailures map[ident.GroupID]string
+	// IndexLags has the same of index.FailureStatus.DescribeLag.
+	IndexLags map[ident.GroupID]string
 }
 
 func (e *Engine) addDataStatus(status *Status) {
@@ -64,6 +66,12 @@ func (e *Executor) addRestoreStatus(status *Status) {
 				status.IndexFailures = map[ident.GroupID]string{}
 			}
 			status.IndexFailures[replica.GetGroup()] = failure
+		}
+		if lag := replica.GetIndexStatus().DescribeLag(); lag != "" {
+			if status.IndexLags == nil {
+				status.IndexLags = map[ident.GroupID]string{}
+			}
+			status.IndexLags[replica.GetGroup()] = lag
 		}
 		marker, err := replica.GetRestoreMarker()
 		if err == nil && marker.IsUnfinished() && slices.Contains(e.env.Topology.GetGroup(replica.GetGroup()).Replicas, e.env.Self) {

@@ -16,6 +16,7 @@ func (e *Engine) runMaintenance() {
 	e.maintainTopology()
 	e.reconcileGroups()
 	e.releaseMemory()
+	e.continueIndexWork()
 }
 
 // releaseMemory shrinks the followers' caches and the unsaved writes under memory pressure. A leader shrinks its own cache.
@@ -34,4 +35,13 @@ func (e *Engine) releaseMemory() {
 // GetMemoryPressure returns the result of Config.GetMemoryPressure, raised by the reservations for commits. It needs no mutex.
 func (e *Engine) GetMemoryPressure() protocol.MemoryPressure {
 	return e.followerEnv.ReadMemoryPressure()
+}
+
+// continueIndexWork gives a slow index function its next turn on the store's goroutine, behind the other groups' checkpoints.
+func (e *Engine) continueIndexWork() {
+	for _, m := range e.machines {
+		if m.shard != nil && m.shard.GetIndexStatus().IsBehind() {
+			e.host.AdvanceCheckpoint(m.group)
+		}
+	}
 }

@@ -1217,6 +1217,8 @@ type ReplicaStatus struct {
 	HasBlankQuorum bool `protobuf:"varint,54,opt,name=has_blank_quorum,json=hasBlankQuorum,proto3" json:"has_blank_quorum,omitempty"`
 	// Empty unless the function of an index panics for a record of the shard. It names one such record.
 	IndexFailure string `protobuf:"bytes,105,opt,name=index_failure,json=indexFailure,proto3" json:"index_failure,omitempty"`
+	// Empty unless an index lacks records of the shard because its function is slow. It names one such function.
+	IndexLag string `protobuf:"bytes,106,opt,name=index_lag,json=indexLag,proto3" json:"index_lag,omitempty"`
 	// The term of the last leader in the log that served, or else of the last entry.
 	LastTerm uint64 `protobuf:"varint,60,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The state machine's entries in last_term; 0 if damage hides their number.
@@ -1394,6 +1396,13 @@ func (x *ReplicaStatus) GetHasBlankQuorum() bool {
 func (x *ReplicaStatus) GetIndexFailure() string {
 	if x != nil {
 		return x.IndexFailure
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetIndexLag() string {
+	if x != nil {
+		return x.IndexLag
 	}
 	return ""
 }
@@ -3127,7 +3136,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12;\n" +
 	"\vexpire_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"expireTime\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\x93\t\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xb0\t\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x12\n" +
@@ -3150,6 +3159,7 @@ const file_fencetx_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fis_handing_over\x184 \x01(\bR\risHandingOver\x12(\n" +
 	"\x10has_blank_quorum\x186 \x01(\bR\x0ehasBlankQuorum\x12#\n" +
 	"\rindex_failure\x18i \x01(\tR\findexFailure\x12\x1b\n" +
+	"\tindex_lag\x18j \x01(\tR\bindexLag\x12\x1b\n" +
 	"\tlast_term\x18< \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_entry_count\x18A \x01(\x04R\x0elastEntryCount\x12\x19\n" +
 	"\bis_empty\x18B \x01(\bR\aisEmpty\x12!\n" +

@@ -1,8 +1,11 @@
 package index
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -20,6 +23,10 @@ type Batch struct {
 	records []batchRecord
 	// calls has an element for each record and each index that covers it, in the order of records.
 	calls []call
+	// allowance, unless nil, defers the calls for which it has no time.
+	allowance *timeAllowance
+	// remainders is nil unless the batch is from NewReadBatch. It gets a batch for each index with deferred calls.
+	remainders map[*Index]*Batch
 	// turn is full during ExtractTerms.
 	turn       chan struct{}
 	isFinished atomic.Bool
@@ -46,10 +53,20 @@ type call struct {
 	// hashEnd is the index in Batch.hashes that follows the call's last term.
 	hashEnd int
 	err     error
+	// isDeferred reports that the function did not run.
+	isDeferred bool
 }
 
 // NewBatch returns a batch without a record.
 func (s *Set) NewBatch() *Batch { return &Batch{set: s, turn: make(chan struct{}, 1)} }
+
+// NewReadBatch is NewBatch for recent records, which the reads of all indexes need. It leaves most calls of a slow
+// function to the readers of that index.
+func (s *Set) NewReadBatch() *Batch {
+	b := s.NewBatch()
+	b.allowance, b.remainders = &timeAllowance{limit: sharedReadAllowance, limitsExcess: true}, map[*Index]*Batch{}
+	return b
+}
 
 // AddRecord copies a record in its stored form. It runs no user code.
 func (b *Batch) AddRecord(storedKey, storedValue []byte) {
@@ -97,12 +114,28 @@ func (b *Batch) ExtractTerms() {
 			b.runCalls(0)
 		}
 	}
+	if b.remainders != nil && !b.IsFinished() {
+		b.collectRemainders()
+	}
 	b.isFinished.Store(true)
+}
+
+func (b *Batch) collectRemainders() {
+	for _, c := range b.calls {
+		if !c.isDeferred {
+			continue
+		}
+		if b.remainders[c.index] == nil {
+			b.remainders[c.index] = c.index.newSingleSet().NewBatch()
+		}
+		b.remainders[c.index].AddRecord(b.records[c.recordIndex].storedKey, b.records[c.recordIndex].storedValue)
+	}
 }
 
 // recycle returns an empty batch, which takes the memory of b unless an abandoned call may still read it.
 func (b *Batch) recycle() *Batch {
 	next := b.set.NewBatch()
+	next.allowance = b.allowance
 	if len(b.abandonedCalls) == 0 {
 		next.data, next.records, next.calls, next.hashes = b.data[:0], b.records[:0], b.calls[:0], b.hashes[:0]
 	}
@@ -119,19 +152,48 @@ func (b *Batch) runCalls(abandonedCount int) {
 	var seed uint32
 	var hashes []termHash
 	emit := func(term []byte) { hashes = append(hashes, hashTerm(seed, term)) }
+	// startTime is zero until a call has an account. chargedTime is the end of the last such call, relative to it.
+	var startTime time.Time
+	var chargedTime time.Duration
 	b.mutex.Lock()
 	for len(b.abandonedCalls) == abandonedCount && b.nextCall < len(b.calls) {
 		c := &b.calls[b.nextCall]
+		account := b.allowance.getAccount(c.index)
+		if account != nil && b.allowance.isExhausted(account) {
+			c.isDeferred, account.hasDeferred = true, true
+			b.finishCall(nil, nil)
+			continue
+		}
+		if account != nil && startTime.IsZero() {
+			startTime = time.Now()
+		}
 		x, record := c.index, b.getRecord(c)
 		b.mutex.Unlock()
 		seed, hashes = x.seed, hashes[:0]
 		err := x.extractTerms(record, emit)
 		b.mutex.Lock()
-		if len(b.abandonedCalls) == abandonedCount {
-			b.finishCall(hashes, err)
+		if len(b.abandonedCalls) != abandonedCount {
+			break
+		}
+		b.finishCall(hashes, err)
+		if account != nil {
+			elapsed := time.Since(startTime)
+			account.chargeCall(elapsed-chargedTime, len(record.Value.Bytes))
+			chargedTime = elapsed
 		}
 	}
 	b.mutex.Unlock()
+}
+
+// dropDeferredRecords ends a finished batch before the first record with a deferred call, and returns its key, or nil.
+func (b *Batch) dropDeferredRecords() (storedKey []byte) {
+	position := slices.IndexFunc(b.calls, func(c call) bool { return c.isDeferred })
+	if position < 0 {
+		return nil
+	}
+	recordIndex := b.calls[position].recordIndex
+	storedKey, b.records = bytes.Clone(b.records[recordIndex].storedKey), b.records[:recordIndex]
+	return storedKey
 }
 
 // finishCall requires the mutex.

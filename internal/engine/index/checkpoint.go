@@ -28,7 +28,9 @@ type Checkpoint interface {
 // Its end updates status.
 func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpoint, status *FailureStatus) iter.Seq[storage.Write] {
 	return func(yield func(storage.Write) bool) {
-		u := update{builder: s.NewBuilder(), batch: s.NewBatch(), budget: defaultBudget}
+		u := update{builder: s.NewBuilder(), batch: s.NewBatch(), budget: defaultBudget, backlogAllowance: timeAllowance{limit: checkpointAllowance},
+			changeAllowance: timeAllowance{limit: checkpointAllowance, limitsExcess: true}, buildAllowance: timeAllowance{limit: checkpointAllowance}}
+		u.batch.allowance = &u.changeAllowance
 		u.openCheckpoint(previous)
 		defer u.closeCheckpoint()
 		for write := range changes {
@@ -40,6 +42,7 @@ func (s *Set) ExtendCheckpoint(changes iter.Seq[storage.Write], previous Checkpo
 		u.flushChanges()
 		u.yieldWrites(yield)
 		u.failed.updateStatus(status)
+		u.updateLag(status)
 	}
 }
 
@@ -53,6 +56,9 @@ type update struct {
 	// previous is nil if the state cannot be read.
 	previous storage.Iterator
 	failed   failedRecords
+	backlog  backlogUpdate
+	// Each pass has its own time, so that each makes progress.
+	backlogAllowance, changeAllowance, buildAllowance timeAllowance
 }
 
 func (u *update) openCheckpoint(previous Checkpoint) {
@@ -62,10 +68,11 @@ func (u *update) openCheckpoint(previous Checkpoint) {
 	}
 	u.previous, u.state = iterator, readState(iterator)
 	u.failed = u.builder.set.findFailedRecords(iterator, u.state)
+	u.startBuildIfDue(u.builder.set.listIDs())
+	u.resolveBacklog()
 	if iterator.GetError() != nil {
 		u.closeCheckpoint()
 	}
-	u.startBuildIfDue(u.builder.set.listIDs())
 }
 
 // closeCheckpoint ignores a read error, because the scrub and the digests report damage.
@@ -89,26 +96,29 @@ func (u *update) addChange(write storage.Write) {
 }
 
 func (u *update) flushChanges() {
-	u.flushBatch(&u.removalCount, func(storedKey []byte, failure error) {
-		u.failed.removeRecord(storedKey)
-		if failure != nil {
-			u.failed.addRecord(storedKey, failure)
-		}
-	})
+	u.batch.ExtractTerms()
+	u.addBatch(u.batch, &u.removalCount, u.recordResult)
+	u.markDeferredCalls()
+	u.batch = u.batch.recycle()
 }
 
-// flushBatch increments termlessCount for each record without a term.
-func (u *update) flushBatch(termlessCount *uint64, visit func(storedKey []byte, failure error)) {
-	u.batch.ExtractTerms()
-	u.builder.addBatch(u.batch, func(storedKey []byte, hasTerm bool, failure error) {
-		if hasTerm {
+func (u *update) recordResult(storedKey []byte, failure error) {
+	u.failed.removeRecord(storedKey)
+	if failure != nil {
+		u.failed.addRecord(storedKey, failure)
+	}
+}
+
+// addBatch takes a finished batch, and increments termlessCount for each record without a term.
+func (u *update) addBatch(batch *Batch, termlessCount *uint64, visit func(storedKey []byte, failure error)) {
+	u.builder.addBatch(batch, func(storedKey []byte, result recordResult) {
+		if result.hasPosting {
 			u.countEntry(storedKey)
-		} else {
+		} else if !result.hasDeferredCall {
 			*termlessCount++
 		}
-		visit(storedKey, failure)
+		visit(storedKey, result.failure)
 	})
-	u.batch = u.batch.recycle()
 }
 
 func (u *update) yieldWrites(yield func(storage.Write) bool) {
@@ -130,21 +140,33 @@ func (u *update) yieldWrites(yield func(storage.Write) bool) {
 		}
 		u.next.number++
 	}
-	if u.yieldDeletions(yield) {
+	if u.yieldMarkers(yield) && u.yieldDeletions(yield) {
 		yield(storage.Write{Key: stateKey, Value: u.encodeValue()})
 	}
 }
 
 func (u *update) advanceBuild() {
-	flushRecords := func() { u.flushBatch(&u.skippedCount, func([]byte, error) {}) }
-	nextKey := u.builder.set.scanRecords(u.previous, u.buildKey, u.budget, func(key, value []byte) {
+	var deferredKey []byte
+	flushRecords := func() {
+		u.batch.ExtractTerms()
+		deferredKey = u.batch.dropDeferredRecords()
+		u.addBatch(u.batch, &u.skippedCount, func([]byte, error) {})
+		u.batch = u.batch.recycle()
+	}
+	u.batch.allowance = &u.buildAllowance
+	nextKey := u.builder.set.scanRecords(u.previous, u.buildKey, u.budget, func(key, value []byte) (shouldContinue bool) {
 		if u.batch.AddRecord(key, value); u.batch.IsFull() {
 			flushRecords()
 		}
+		return deferredKey == nil
 	})
-	flushRecords()
+	if deferredKey == nil {
+		flushRecords()
+	}
 	switch {
 	case u.previous.GetError() != nil:
+	case deferredKey != nil:
+		u.buildKey = deferredKey
 	case nextKey == nil:
 		u.finishBuild()
 	default:
@@ -168,8 +190,8 @@ func (u *update) yieldDeletions(yield func(storage.Write) bool) (shouldContinue 
 }
 
 // scanRecords visits the stored records from start on that the set may cover. It returns the key at which the
-// budget has ended, or else nil. The caller checks the iterator's error.
-func (s *Set) scanRecords(checkpoint storage.Iterator, start []byte, budget scanBudget, visit func(key, value []byte)) (nextKey []byte) {
+// budget or visit has ended the scan, or else nil. The caller checks the iterator's error.
+func (s *Set) scanRecords(checkpoint storage.Iterator, start []byte, budget scanBudget, visit func(key, value []byte) (shouldContinue bool)) (nextKey []byte) {
 	checkpoint.Seek(start)
 	for {
 		key, value, exists := checkpoint.Next()
@@ -183,7 +205,9 @@ func (s *Set) scanRecords(checkpoint storage.Iterator, start []byte, budget scan
 		if s.CoversStoredKey(key) || protocol.Space(key[0]).HasAffinity() && len(s.indexes) > 0 {
 			budget.keyCount--
 			budget.byteCount -= len(value)
-			visit(key, value)
+			if !visit(key, value) {
+				return bytes.Clone(key)
+			}
 		} else {
 			checkpoint.Seek(s.findNextPrefix(key))
 		}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -19,8 +20,17 @@ const maxTrackedFailures, maxFailureCandidates = 16, 1024
 // getFailureHash has another seed than the terms, so a term shares it only by chance, which adds candidates.
 func (x *Index) getFailureHash() termHash { return hashTerm(^x.seed, nil) }
 
-// FailureStatus describes one record of a replica whose terms are unknown. It is safe for concurrent use.
-type FailureStatus struct{ description atomic.Pointer[string] }
+// FailureStatus describes one record of a replica whose terms are unknown, and one slow function. It is safe for concurrent use.
+type FailureStatus struct {
+	description, lag atomic.Pointer[string]
+	isBehind         atomic.Bool
+}
+
+// IsBehind reports that the last checkpoint has left work for lack of time, so the next should follow at once.
+func (s *FailureStatus) IsBehind() bool { return s.isBehind.Load() }
+
+// DescribeLag names a slow function whose index lacks records, or returns "".
+func (s *FailureStatus) DescribeLag() string { return *cmp.Or(s.lag.Load(), new("")) }
 
 // SetFailure records err, the result of Index.HasTerm, until the next checkpoint.
 func (s *FailureStatus) SetFailure(err error) { s.description.Store(new(err.Error())) }
@@ -63,11 +73,12 @@ func (f failedRecords) updateStatus(status *FailureStatus) {
 func (s *Set) findFailedRecords(checkpoint storage.Iterator, stored state) (found failedRecords) {
 	for _, x := range s.indexes {
 		reader := &Reader{index: x, query: &protocol.Query{}, hashes: []termHash{x.getFailureHash()}, checkpoint: checkpoint, state: stored}
-		candidateCount := 0
+		candidateCount, allowance := 0, &timeAllowance{limit: checkpointAllowance}
 		// The caller checks the error of checkpoint.
 		_ = reader.yieldCandidates(protocol.Key{}, maxTrackedFailures, func(key protocol.Key, _ error) bool {
 			storedKey := encodeStoredKey(key)
 			batch := x.newSingleSet().NewBatch()
+			batch.allowance = allowance
 			batch.AddRecord(storedKey, readValue(checkpoint, storedKey))
 			if batch.ExtractTerms(); len(batch.calls) > 0 && batch.calls[0].err != nil {
 				found.addRecord(storedKey, batch.calls[0].err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/storage"
 )
 
-// ErrBuilding reports that a build has yet to add more records than a Reader scans.
+// ErrBuilding reports that a build or a backlog has yet to add more records than a Reader scans.
 var ErrBuilding = errors.New("the index is being built")
 
 // Reader finds the candidates for one term.
@@ -26,6 +27,8 @@ type Reader struct {
 	hashes []termHash
 	// memory has the extra segments.
 	memory []memorySegment
+	// remainders has the recent records that those lack.
+	remainders []*Batch
 	// hasFailureHit reports that some candidate so far has the failure hash.
 	hasFailureHit bool
 	// checkpoint and state are set during IterateCandidates.
@@ -66,6 +69,11 @@ func (x *Index) NewReader(query *protocol.Query) *Reader {
 func (r *Reader) AddSegments(b *Builder) {
 	for _, s := range b.segments {
 		r.memory = append(r.memory, memorySegment{segment: *s})
+	}
+	for _, batch := range b.remainders {
+		if batch.set.indexes[0] == r.index {
+			r.remainders = append(r.remainders, batch)
+		}
 	}
 }
 
@@ -110,6 +118,9 @@ func (r *Reader) IterateCandidates(checkpoint storage.Iterator) iter.Seq2[protoc
 	return func(yield func(protocol.Key, error) bool) {
 		r.checkpoint, r.state = checkpoint, readState(checkpoint)
 		err := r.scanUnindexedRecords()
+		if err == nil && (r.state.hasBacklog || len(r.remainders) > 0) {
+			err = r.runDeferredCalls()
+		}
 		for index := range r.memory {
 			r.memory[index].copyPostings(r.hashes)
 		}
@@ -139,10 +150,11 @@ func (r *Reader) scanUnindexedRecords() error {
 		builder.AddBatch(batch)
 		batch = batch.recycle()
 	}
-	nextKey := only.scanRecords(r.checkpoint, start, defaultBudget, func(key, value []byte) {
+	nextKey := only.scanRecords(r.checkpoint, start, defaultBudget, func(key, value []byte) (shouldContinue bool) {
 		if batch.AddRecord(key, value); batch.IsFull() {
 			flushBatch()
 		}
+		return true
 	})
 	flushBatch()
 	r.AddSegments(builder)
@@ -150,6 +162,19 @@ func (r *Reader) scanUnindexedRecords() error {
 		return ErrBuilding
 	}
 	return nil
+}
+
+func (r *Reader) runDeferredCalls() error {
+	builder := r.index.newSingleSet().NewBuilder()
+	if !r.index.scanBacklog(r.checkpoint, &r.state, &timeAllowance{limit: readAllowance}, func(batch *Batch, _ [][]byte) { builder.AddBatch(batch) }) {
+		return fmt.Errorf("%w, because its function is slow", ErrBuilding)
+	}
+	for _, batch := range r.remainders {
+		batch.ExtractTerms()
+		builder.AddBatch(batch)
+	}
+	r.AddSegments(builder)
+	return r.checkpoint.GetError()
 }
 
 // yieldCandidates yields the candidates that follow after in the order of positions. It first selects about count.

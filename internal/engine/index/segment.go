@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -24,6 +25,7 @@ const (
 //
 //	'e' epoch 'n' segment bucket   the stored keys of the records whose positions have that high byte
 //	'e' epoch 'p' bucket segment   postings
+//	'e' epoch 'q' index key        a marker of the backlog
 //	's'                            state
 var stateKey = []byte{storage.DerivedKeyTag, 's'}
 
@@ -121,6 +123,8 @@ func (s *segment) yieldWrites(id segmentID, yield func(storage.Write) bool) (sho
 type Builder struct {
 	set      *Set
 	segments []*segment
+	// remainders has Batch.remainders of the added batches, which the readers of their index finish.
+	remainders []*Batch
 	// position is that of the current record, and current is nil until that has a term.
 	position uint16
 	current  *segment
@@ -133,20 +137,30 @@ func (s *Set) NewBuilder() *Builder { return &Builder{set: s} }
 func (b *Builder) Covers(storedKey []byte) bool { return b.set.CoversStoredKey(storedKey) }
 
 // AddBatch adds the records of a finished batch. It runs no user code.
-func (b *Builder) AddBatch(batch *Batch) { b.addBatch(batch, func([]byte, bool, error) {}) }
+func (b *Builder) AddBatch(batch *Batch) {
+	b.addBatch(batch, func([]byte, recordResult) {})
+	b.remainders = slices.AppendSeq(b.remainders, maps.Values(batch.remainders))
+}
 
-// addBatch tells visit whether each record has a posting, and the error of a failed call for it.
-func (b *Builder) addBatch(batch *Batch, visit func(storedKey []byte, hasTerm bool, failure error)) {
+// recordResult sums up the calls for one record.
+type recordResult struct {
+	hasPosting, hasDeferredCall bool
+	// failure is the error of a failed call, or nil.
+	failure error
+}
+
+func (b *Builder) addBatch(batch *Batch, visit func(storedKey []byte, result recordResult)) {
 	callStart, hashStart := 0, 0
 	for _, record := range batch.records {
-		var failure error
+		var result recordResult
 		b.position, b.current = protocol.GetIndexPosition(borrowKey(record.storedKey).Name), nil
 		for _, c := range batch.calls[callStart:record.callEnd] {
 			for _, hash := range batch.hashes[hashStart:c.hashEnd] {
 				b.addPosting(hash)
 			}
+			result.hasDeferredCall = result.hasDeferredCall || c.isDeferred
 			if hashStart = c.hashEnd; c.err != nil {
-				failure = c.err
+				result.failure = c.err
 				b.addPosting(c.index.getFailureHash())
 				b.current.hasFailure = true
 			}
@@ -155,8 +169,9 @@ func (b *Builder) addBatch(batch *Batch, visit func(storedKey []byte, hasTerm bo
 			names := &b.current.names[b.position>>8]
 			*names = append(binary.AppendUvarint(*names, uint64(len(record.storedKey))), record.storedKey...)
 			b.current.recordCount++
+			result.hasPosting = true
 		}
-		visit(record.storedKey, b.current != nil, failure)
+		visit(record.storedKey, result)
 	}
 }
 

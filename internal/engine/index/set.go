@@ -58,7 +58,7 @@ func NewSet(definitions []protocol.IndexDefinition, logger *slog.Logger) (s Set)
 	return s
 }
 
-// EnableTimeouts makes each Batch run on a goroutine of its own, which a real clock supervises. The simulator has neither.
+// EnableTimeouts makes each Batch run on a goroutine of its own, which a real clock supervises and charges to its allowance. The simulator has neither.
 // It precedes any use of s.
 func (s *Set) EnableTimeouts() {
 	for _, x := range s.indexes {

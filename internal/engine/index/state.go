@@ -13,6 +13,8 @@ import (
 const (
 	// The segments of stateVersion 1 lack the postings under the failure hash.
 	stateVersion = 2
+	// backlogVersion replaces it while the epochs in use have markers, which a reader of stateVersion would miss.
+	backlogVersion = 3
 	// sketchLength gives the estimate of the distinct records an error of about 9%.
 	sketchLength = 128
 	// An epoch is replaced once it has more than maxEntriesPerRecord entries for each live record, plus minStaleEntries.
@@ -39,6 +41,8 @@ type state struct {
 	entryCount, removalCount, skippedCount uint64
 	// sketch has the lowest hashes of the added records' keys, in order.
 	sketch []uint32
+	// hasBacklog reports that an index has markers.
+	hasBacklog bool
 }
 
 // readState returns the zero state if the stored one is absent or has another format. A build then follows.
@@ -48,8 +52,8 @@ func readState(checkpoint storage.Iterator) state {
 	s := state{completeIDs: wire.GetList(r, (*wire.Reader).GetString), firstEpoch: r.GetUint32(),
 		next: segmentID{epoch: r.GetUint32(), number: r.GetUint32()}, builtIDs: wire.GetList(r, (*wire.Reader).GetString),
 		buildKey: r.GetBytes(), entryCount: r.GetUint(), removalCount: r.GetUint(), skippedCount: r.GetUint(),
-		sketch: wire.GetList(r, (*wire.Reader).GetUint32)}
-	if r.Err != nil || version == 0 || version > stateVersion {
+		sketch: wire.GetList(r, (*wire.Reader).GetUint32), hasBacklog: version == backlogVersion}
+	if r.Err != nil || version == 0 || version > backlogVersion {
 		return state{}
 	}
 	if version < stateVersion {
@@ -71,6 +75,9 @@ func readValue(checkpoint storage.Iterator, key []byte) []byte {
 
 func (s *state) encodeValue() []byte {
 	w := wire.Writer{Data: []byte{stateVersion}}
+	if s.hasBacklog {
+		w.Data[0] = backlogVersion
+	}
 	wire.PutList(&w, s.completeIDs, (*wire.Writer).PutString)
 	w.PutUint32(s.firstEpoch)
 	w.PutUint32(s.next.epoch)
@@ -92,7 +99,8 @@ func (s *state) startBuildIfDue(ids []string) {
 	if slices.Equal(s.builtIDs, ids) && (s.isBuilding() || !s.isMostlyStale()) {
 		return
 	}
-	*s = state{completeIDs: s.completeIDs, firstEpoch: s.firstEpoch, next: segmentID{epoch: s.next.epoch + 1}, builtIDs: ids, buildKey: []byte{0}}
+	*s = state{completeIDs: s.completeIDs, firstEpoch: s.firstEpoch, next: segmentID{epoch: s.next.epoch + 1}, builtIDs: ids, buildKey: []byte{0},
+		hasBacklog: s.hasBacklog}
 }
 
 func (s *state) finishBuild() {

@@ -120,7 +120,7 @@ func (s *writeSet) extendTerms(indexes *index.Set, batches *[]*index.Batch) (isC
 	if s.terms == nil {
 		s.terms = &cellTerms{Builder: indexes.NewBuilder()}
 	}
-	terms, next := s.terms, indexes.NewBatch()
+	terms, next := s.terms, indexes.NewReadBatch()
 	terms.pending = slices.DeleteFunc(terms.pending, func(batch *index.Batch) bool {
 		isFinished := batch.IsFinished()
 		if isFinished {
@@ -194,7 +194,7 @@ func (r *IndexRead) selectsKey(key protocol.Key) bool {
 
 func (r *IndexRead) sweepMarks() (blocked *protocol.Key, err *txerror.Error) {
 	l := r.registration.leader
-	batch := l.env.Indexes.NewBatch()
+	batch := l.env.Indexes.NewReadBatch()
 	r.sweptBatches = append(r.sweptBatches, batch)
 	for count := 0; count < recordsPerSweepStep && !batch.IsFull(); count++ {
 		reference := l.marks.findMark(r.nextReference)
@@ -283,3 +283,6 @@ func (r *IndexRead) Close() {
 		_ = r.checkpoint.Close()
 	}
 }
+
+// GetIndexStatus returns what the last checkpoint has found of the replica's indexes. It needs no mutex.
+func (s *Replica) GetIndexStatus() *index.FailureStatus { return &s.indexFailure }

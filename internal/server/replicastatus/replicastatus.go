@@ -39,6 +39,7 @@ func convertReplica(status *engine.Status, group consensus.GroupStatus) *adminv1
 		Epoch: group.Epoch, WaitingFor: layout.GetNodeNames(awaitedNodes[:min(len(awaitedNodes), maxAwaitedNames)]),
 		Damage: group.Damage, IsCheckpointDamaged: group.IsCheckpointDamaged, RepairCount: uint32(group.RepairCount),
 		VerifiedIndex: group.VerifiedIndex, IsDigestDisputed: group.IsDigestDisputed, IndexFailure: status.IndexFailures[group.Group],
+		IndexLag:   status.IndexLags[group.Group],
 		WaitReason: step.WaitReason, IsHandingOver: step.NeedsHandover,
 		LastTerm: cmp.Or(history.LoggedMark.Term, group.LastTerm), IsEmpty: group.IsCheckpointLost, IsDivergent: group.IsDivergent,
 		AwaitsTopology: slices.Contains(status.ShardsAwaitingTopology, group.Group),
