@@ -113,6 +113,7 @@ type chargedBody struct {
 	writer          http.ResponseWriter
 	timeout         time.Duration
 	progress        Progress
+	pacer           Pacer
 	isRenewal       bool
 	isReleased      atomic.Bool
 	// remainingBytes is how much more the request can be charged. It is 0 after releaseCharge.
@@ -136,7 +137,7 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 		heldBytes = requestOverheadBytes + b.maxBytes - b.remainingBytes.Load()
 	}
 	b.connection.addReceivingBytes(heldBytes)
-	count, err := b.ReadCloser.Read(buffer)
+	count, err := b.pacer.Read(b.ReadCloser, buffer)
 	b.connection.addReceivingBytes(-heldBytes)
 	if count == 0 {
 		return 0, err

@@ -24,11 +24,12 @@ type frameTransfer struct {
 	// reportedAt is zero between frames.
 	reportedAt time.Time
 	progress   limit.Progress
+	pacer      limit.Pacer
 }
 
 // startFrame precedes the reads of a frame that has not arrived whole, and endFrame follows them.
 func (t *frameTransfer) startFrame() {
-	t.reportedAt, t.progress = time.Now(), 0
+	t.reportedAt, t.progress, t.pacer = time.Now(), 0, limit.Pacer{}
 	// A deadline fails only on a closed connection, which Read reports.
 	_ = t.connection.SetReadDeadline(t.reportedAt.Add(t.timeout))
 }
@@ -39,8 +40,11 @@ func (t *frameTransfer) endFrame() {
 }
 
 func (t *frameTransfer) Read(buffer []byte) (int, error) {
-	count, err := t.reader.Read(buffer)
-	if t.reportedAt.IsZero() || count == 0 {
+	if t.reportedAt.IsZero() {
+		return t.reader.Read(buffer)
+	}
+	count, err := t.pacer.Read(t.reader, buffer)
+	if count == 0 {
 		return count, err
 	}
 	now := time.Now()
@@ -55,12 +59,14 @@ func (t *frameTransfer) Read(buffer []byte) (int, error) {
 }
 
 func (t *frameTransfer) Write(data []byte) (writtenCount int, _ error) {
+	var pacer limit.Pacer
 	for chunk := range slices.Chunk(data, limit.ProgressBytes) {
 		_ = t.connection.SetWriteDeadline(time.Now().Add(t.timeout))
 		count, err := t.connection.Write(chunk)
 		if writtenCount += count; err != nil {
 			return writtenCount, err
 		}
+		pacer.AddBytes(count)
 	}
 	return writtenCount, nil
 }
