@@ -40,7 +40,7 @@ On real processes with one tmpfs for each node, one run each. After every run th
 | All three disks filled at once, under load | Bookings get `overloaded`, and quotes go on. After a kill and a second filling, the nodes start and wait. With 12 MiB each, `archive` frees all 1,876 bookings. |
 | The same for a separate volume of the log | The same. |
 | One disk filled four times in 34 s | No booking of 14,894 fails. The node catches up without a restart. |
-| `recover` with two disks 70% full of one shard | No node exits, and `recover` succeeds. Both disks then have the old and the new replica and count as full, so the shard takes no new record until `discard`. |
+| `recover` with two disks 70% full of one shard | No node exits. The old and the new replica do not both fit, so the shard waits and `recover` times out. `export-replicas` and `discard` work, and the shard then serves. |
 
 **Cost.** Each node allocates 6 to 34 MiB, plus 3% of its files, and calls `statfs` five times a second. The health report has one more flag. A write checks one more field.
 The promise that a failed write stops the node no longer covers a lack of space.
