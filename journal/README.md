@@ -500,6 +500,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [`recover` with a token of the cluster cancelled itself](bug-recover-cancels-own-token.md)
 - [A new group stayed blank after a forced recovery](bug-recovery-misses-new-group.md)
+- [A recovery preferred a former voter's stale log](bug-recovery-prefers-stale-former-voter.md)
 - [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
 - [TypeScript hid why a repeated commit stayed unknown](bug-refused-repeat-of-commit.md)
 - [A partner's repeat of a committed booking got `id_reused`](bug-repeat-of-a-moved-booking.md)
@@ -515,6 +516,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A repeated restore omitted the records of a shard that had split](bug-split-of-a-reopened-shard.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)
+- [A site whose machines fail one after another ends innocent requests](bug-staggered-outage-ends-repeats.md)
 - [A quote with a staleness of 500 ms omitted a commit that was 1.1 s old](bug-stale-quote-under-a-slow-clock.md)
 - [`status --check` often failed on hundreds of machines](bug-status-check-on-many-machines.md)
 - [A timeout hid a required operation of a call](bug-timeout-hides-required-operation.md)

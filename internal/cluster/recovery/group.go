@@ -68,13 +68,16 @@ func (v *groupView) addReport(node ident.NodeID, report GroupReport) {
 // sortReplicas uses Raft's order among the intact logs of one generation. An entry that no mark counts, such as the empty
 // one of a new leader, may be the only record that earlier entries were replaced.
 func (v *groupView) sortReplicas(preferred []ident.NodeID) {
-	chosen := v.listGenerations(preferred)
+	chosen, isDemoted := v.listGenerations(preferred), map[ident.NodeID]bool{}
+	for _, r := range v.replicas {
+		isDemoted[r.node] = v.skipsCommits(r) && v.hasBetterLog(r)
+	}
 	slices.SortStableFunc(v.replicas, func(right, left locatedReplica) int {
 		return cmp.Or(compareBools(left.HasData, right.HasData),
 			compareBools(slices.Contains(chosen, left.Generation), slices.Contains(chosen, right.Generation)),
 			cmp.Compare(left.Generation, right.Generation),
 			compareBools(!left.IsCheckpointDamaged, !right.IsCheckpointDamaged),
-			compareBools(!v.skipsCommits(left), !v.skipsCommits(right)),
+			compareBools(!isDemoted[left.node], !isDemoted[right.node]),
 			comparePositions(left.Last, right.Last),
 			compareBools(left.isIntact(), right.isIntact()),
 			compareBools(v.newest.HasVoter(left.node), v.newest.HasVoter(right.node)),
@@ -87,6 +90,16 @@ func (v *groupView) sortReplicas(preferred []ident.NodeID) {
 func (v *groupView) skipsCommits(r locatedReplica) bool {
 	return slices.ContainsFunc(v.evidence, func(known lossdetection.Loss) bool {
 		return r.CountMissing(known.Mark) > 0 && r.Last.Term > known.Term && r.GetLastMark().Term <= known.Term
+	})
+}
+
+// hasBetterLog reports that a replica that could replace r, which skips commits, has at least as much of what leaders have
+// served. Otherwise r is still the best source, also if a former voter's stale log skips nothing.
+func (v *groupView) hasBetterLog(r locatedReplica) bool {
+	return slices.ContainsFunc(v.replicas, func(other locatedReplica) bool {
+		order := lossdetection.CompareMarks(other.GetLastMark(), r.GetLastMark())
+		return other.Generation == r.Generation && other.IsCheckpointDamaged == r.IsCheckpointDamaged &&
+			(order > 0 || order == 0 && !v.skipsCommits(other))
 	})
 }
 

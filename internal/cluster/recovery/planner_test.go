@@ -275,6 +275,20 @@ func TestPlanSelectsSource(t *testing.T) {
 	})
 }
 
+// The voters have elected a leader without the last three entries of term 3. Node e is a former voter in that term.
+func TestPlanPrefersStaleFormerVoter(t *testing.T) {
+	for formerEntryCount, expected := range map[uint64]ident.NodeID{2: 1, 5: 5, 7: 5} {
+		replicas := replicaMap{5: newReplica(3, formerEntryCount)}
+		for voter := range ident.NodeID(3) {
+			replicas[voter+1] = newReplica(3, 5, withLast(4, 6), withLoggedLoss(newMark(3, 8)))
+		}
+		plan := groupState{replicas: replicas, evidence: newMark(3, 8)}.computePlan(t)
+		if source := plan.Groups[0].Descriptor.Voters[0]; source != expected {
+			t.Errorf("with %d entries at the former voter, the source is node %d, expected %d", formerEntryCount, source, expected)
+		}
+	}
+}
+
 func TestPlanSetsMinimums(t *testing.T) {
 	state := groupState{lost: nodeList{1}, replicas: replicaMap{2: newReplica(2, 5), 3: newReplica(2, 6)}}
 	state.descriptor = newDescriptor(4, nodeList{1, 2, 3}, nodeList{5})
