@@ -54,7 +54,7 @@ func WithoutCaller() CallOption {
 // CodePermissionDenied is recorded without it, so it is for a refusal with another answer, such as CodeNotFound.
 func AuditRefusal(ctx context.Context, action, reason string) {
 	if caller := protocol.GetCaller(ctx); caller != nil && caller.ReportRefusal != nil {
-		caller.ReportRefusal(caller.Name, action, reason)
+		caller.ReportRefusal(ctx, action, reason)
 	}
 }
 

@@ -4,6 +4,11 @@
 
 **Fix.** The handler that authenticates a request adds the origin, for every route. The transaction service's own wrapper is gone.
 
-**What remains.** `AuditRefusal` runs in a procedure on any node, which knows only the principal. The address would have to travel with each call of each booking, or a report with each reply. Neither was built.
+**The second case.** `AuditRefusal` runs in a procedure on any node, which knew only the principal. The address now travels in a forwarded request, and behind the principal in each call of a procedure.
+It is no part of the principal, because that owns the handles, which a client may use from another address. In a handler, `AuditRefusal` takes the origin from its context.
 
-**Test.** `TestTokenHasOnlyItsPermissions/PartnerIsConfined` expected this failure, and now expects only the remaining one.
+**Options.** A report in each reply would cost nothing without a refusal, but a lost reply or a cancelled child would lose the entry. The user agent does not travel: the client chooses it, and it is longer than the rest of a call's header.
+
+**Cost.** With a token, those messages have 8 to 16 more bytes for an IPv4 address. Nothing is allocated for a known pair of a token and an address, except once for a forwarded request.
+
+**Test.** `TestTokenHasOnlyItsPermissions/PartnerIsConfined`, which expected this failure.

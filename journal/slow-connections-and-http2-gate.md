@@ -22,4 +22,4 @@ Go's `Dial` waits for such an attempt only if its context has a deadline and `Fa
 | Refuse to build with Go 1.27 | Rejected. It excludes every application that uses it. |
 | End TLS in the listener, and pass the gated plaintext as unencrypted HTTP/2 | Chosen. It uses only documented behaviour, and `net/http` still tracks and drains the connection. |
 
-A handler restores `Request.TLS`, which authentication reads. The change was tested with Go 1.26 only, because no 1.27 toolchain was available.
+A handler restores `Request.TLS`, which authentication reads. The change was first tested with Go 1.26 only. A node from Go 1.27.0 later closed such a connection after 5.0 s, as it should.

@@ -152,7 +152,9 @@ func (m *Forward) Encode(w *wire.Writer) {
 	w.PutBool(m.Request != nil)
 	if m.Request != nil {
 		AppendRequest(w, m.Request)
-		w.PutString(m.Request.Principal)
+		if w.PutString(m.Request.Principal); m.Request.Principal != "" {
+			w.PutString(m.Request.ClientAddress)
+		}
 	}
 }
 
@@ -161,7 +163,9 @@ func (m *Forward) Decode(r *wire.Reader) {
 	*m = Forward{ID: r.GetFixed(), Coordinator: GetGroup(r)}
 	if r.GetBool() {
 		m.Request = ReadRequest(r)
-		m.Request.Principal = r.GetString()
+		if m.Request.Principal = r.GetString(); m.Request.Principal != "" {
+			m.Request.ClientAddress = r.GetString()
+		}
 	}
 }
 

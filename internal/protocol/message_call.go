@@ -84,7 +84,7 @@ type Call struct {
 	Facts     []nesting.Fact
 	// Trace is the caller's span. It may be nil, and is encoded only with CallSampled.
 	Trace *TraceParent
-	// Principal is the Request.Principal of the transaction, or empty. It is decoded into PrincipalBytes.
+	// Principal is the Caller.Encoded of the transaction, or empty. It is decoded into PrincipalBytes.
 	Principal      string
 	PrincipalBytes []byte
 	// Procedure is encoded, and decoded into ProcedureBytes, which needs no allocation.

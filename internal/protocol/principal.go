@@ -7,7 +7,8 @@ import (
 )
 
 // A principal is NAME, NAME#FINGERPRINT or NAME#FINGERPRINT?ATTRIBUTES. The name and the attributes are URL-encoded.
-const fingerprintSeparator, attributeSeparator = "#", "?"
+// In a Call, a space and the address of the client may follow.
+const fingerprintSeparator, attributeSeparator, addressSeparator = "#", "?", " "
 
 // NewPrincipal returns the Request.Principal of one token of the client called name.
 func NewPrincipal(name, tokenFingerprint string) string {
@@ -26,12 +27,16 @@ type Caller struct {
 	Principal  string
 	Name       string
 	Attributes map[string][]string
+	// Address is the Request.ClientAddress that began the transaction, or empty.
+	Address string
+	// Encoded is the argument of ParseCaller.
+	Encoded string
 	// ReportRefusal, unless nil, adds an entry to the node's audit log. It does not block.
 	ReportRefusal RefusalReporter
 }
 
-// RefusalReporter records that action, a method or a procedure, was refused to the client callerName.
-type RefusalReporter func(callerName, action, reason string)
+// RefusalReporter records that action, a method or a procedure, was refused to the caller of ctx.
+type RefusalReporter func(ctx context.Context, action, reason string)
 
 // NewCaller returns the caller with one token of the client called name.
 func NewCaller(name, tokenFingerprint string, attributes map[string][]string) *Caller {
@@ -42,9 +47,18 @@ func NewCaller(name, tokenFingerprint string, attributes map[string][]string) *C
 	return ParseCaller(principal)
 }
 
-// ParseCaller decodes a principal. Only nodes create principals, so it is well formed.
-func ParseCaller(principal string) *Caller {
-	caller := &Caller{Principal: principal}
+// AppendCaller appends the argument of ParseCaller for the client of request.
+func AppendCaller(buffer []byte, request *Request) []byte {
+	if buffer = append(buffer, request.Principal...); request.Principal == "" || request.ClientAddress == "" {
+		return buffer
+	}
+	return append(append(buffer, addressSeparator...), request.ClientAddress...)
+}
+
+// ParseCaller decodes a principal with an optional address. Only nodes create principals, so it is well formed.
+func ParseCaller(text string) *Caller {
+	principal, address, _ := strings.Cut(text, addressSeparator)
+	caller := &Caller{Principal: principal, Address: address, Encoded: text}
 	name, _ := GetPrincipalName(principal)
 	caller.Name, _ = url.QueryUnescape(name)
 	if encoded := caller.GetEncodedAttributes(); encoded != "" {

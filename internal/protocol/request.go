@@ -131,6 +131,8 @@ type Request struct {
 	OperationID uint64
 	// Principal identifies the client. Only the principal that began a transaction may use its handles.
 	Principal string
+	// ClientAddress is the IP address of a client with a token, for the audit log, or empty.
+	ClientAddress string
 	// TraceParent may be nil. Only a request that starts a transaction has one.
 	TraceParent *TraceParent
 	// Reads, unless nil, makes a snapshot follow rule N1 and receives what it read. Only the node sets it.

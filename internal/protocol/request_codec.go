@@ -28,7 +28,7 @@ func (r *Request) encodeFlags() (flags byte) {
 	return flags
 }
 
-// AppendRequest encodes request, without its Principal, which a client must not choose.
+// AppendRequest encodes request, without its Principal and ClientAddress, which a client must not choose.
 func AppendRequest(w *wire.Writer, request *Request) {
 	if request.Kind == RequestRun && request.Attempt.IsSet() {
 		w.PutByte(byte(encodedOrderedRun))

@@ -23,6 +23,7 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/admin"
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/security/audit"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
@@ -45,8 +46,11 @@ const (
 func (s *Server) GetAuditLog() *audit.Log { return s.auditLog }
 
 // reportRefusal is a protocol.RefusalReporter.
-func (s *Server) reportRefusal(callerName, action, reason string) {
-	s.auditLog.Record(audit.Event{Kind: audit.KindRefusal, Token: callerName, Action: action, Detail: reason})
+func (s *Server) reportRefusal(ctx context.Context, action, reason string) {
+	// The context of a handler has the origin, and that of a procedure only the address.
+	caller := protocol.GetCaller(ctx)
+	origin := cmp.Or(audit.GetContextOrigin(ctx), audit.Origin{Address: caller.Address})
+	s.auditLog.Record(audit.Event{Origin: origin, Kind: audit.KindRefusal, Token: caller.Name, Action: action, Detail: reason})
 }
 
 // auditRefusal records that the request of caller, which may be nil, has failed with err before its handler.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/galloway-freight/fencetx"
 	"github.com/galloway-freight/fencetx/freight"
-	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/security/auth"
 	"github.com/galloway-freight/fencetx/internal/server/dashboard"
 	"github.com/galloway-freight/fencetx/test/processtest"
@@ -135,8 +134,17 @@ func checkPartner(d *deployment) {
 	checkErrorIs(d.t, err, freight.ErrNotPermitted)
 	d.checkAudit(0, "carrier-b", "freight.book", "payment", "127.0.0.1")
 	d.checkAudit(0, "carrier-b", "freight.quote")
-	d.checkAudit(0, "carrier-b", "contract", "another account")
-	knownbug.ExpectFailure(d.t, "audit-refusal-lacks-address", d.findAuditEntry(0, "carrier-b", "contract", "another account", "127.0.0.1"))
+	d.checkAudit(0, "carrier-b", "contract", "another account", "127.0.0.1")
+	// Two of these requests enter at another node than the one that runs the procedure.
+	for index := range d.nodes {
+		_, err = freight.NewClient(d.dialNode(index, "carrier-b")).GetBooking(ctx, "contract")
+		checkErrorIs(d.t, err, freight.ErrBookingNotFound)
+	}
+	for line := range strings.Lines(d.runAs("operator", 0, 0, "audit", "--since", "1h")) {
+		if strings.Contains(line, "another account") && !strings.Contains(line, "127.0.0.1") {
+			d.t.Errorf("an entry has no address: %s", line)
+		}
+	}
 }
 
 func checkAllowList(d *deployment) {

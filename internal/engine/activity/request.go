@@ -163,7 +163,7 @@ func (r *Runtime) beginSnapshot(request *protocol.Request, timeout time.Duration
 		t.flags |= protocol.CallFresh
 		t.reads, reads.Timestamp = reads, timestamp
 	}
-	t.top.client = r.callers.getOrCreateCaller(request.Principal)
+	t.top.client = r.callers.getOrCreateCaller(request)
 	t.countTransaction(request)
 	t.registerSnapshot()
 	return t

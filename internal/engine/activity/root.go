@@ -110,7 +110,7 @@ func (r *Runtime) beginRoot(leader *coordinator.Leader, request *protocol.Reques
 	}
 	t := r.newRoot(age, timeout, flags)
 	t.isRetry = request.Age > 0
-	t.top.client = r.callers.getOrCreateCaller(request.Principal)
+	t.top.client = r.callers.getOrCreateCaller(request)
 	t.countTransaction(request)
 	t.registerAtLeader(leader)
 	return t

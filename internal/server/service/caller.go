@@ -93,6 +93,9 @@ func (d localDispatcher) Dispatch(ctx context.Context, request protocol.Request)
 	if request.Principal == "" {
 		request.Principal = caller.GetPrincipal()
 	}
+	if request.Principal != "" {
+		request.ClientAddress = audit.GetContextOrigin(ctx).Address
+	}
 	response := dispatch.Local[engine.Ticket]{Submitter: d.service.submitter}.Dispatch(ctx, request)
 	if response.Err != nil {
 		d.service.auditFailure(getSender(ctx), &request, response.Err)

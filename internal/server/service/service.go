@@ -97,7 +97,7 @@ func (s *Service) Close() {
 // admitRequest decides whether caller may make request, and sets its Principal. It is the only path from
 // outside the process to procedures and records, so authorization belongs here. The engine checks the other fields.
 func (s *Service) admitRequest(from sender, request *protocol.Request) error {
-	request.Principal = from.GetPrincipal()
+	request.Principal, request.ClientAddress = from.GetPrincipal(), from.origin.Address
 	err := from.CheckValidity()
 	if err == nil && startsWork(request.Kind) {
 		err = from.CountRequest()
