@@ -263,6 +263,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`remove-node` returned before the new machine had its replicas](bug-157-remove-node-returns-early.md)
 - [`init` took a URL for a directory, and a feed's wait ended after 9 s](bug-158-data-dir-url-and-feed-wait.md)
 - [A late nested call expired its transaction](bug-159-late-nested-call-expires.md)
+- [Deltas that cancel out blocked other Adds](bug-159-offsetting-adds.md)
 - [Blocked timers delayed the slow timers of other procedures](bug-159-slow-timer-waits-behind-blocked.md)
 - [`recover` continued an empty group that was not named](bug-16-recover-accepts-empty-group.md)
 - [A benchmark met its cleanup target without any orphan](bug-160-cleanup-without-orphans.md)

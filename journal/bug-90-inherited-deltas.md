@@ -14,6 +14,8 @@ subtrees give each other. An `Add` protects only concurrent entries.
 **Settlements of an open transaction.** Others saw one only after the holder's next access to the record. An `Add` now applies those that the shard knows, for the record's first eight holders
 (`TestAddWaitsForSettledOffsettingAdds`). It skips a holder with a failed activity, whose losing alternative could otherwise keep its locks.
 
+[A later change](bug-159-offsetting-adds.md) covers more cases.
+
 **Still open,** as `add-waits-after-offsetting-adds`, with the expected failure `TestAddWaitsAfterOffsettingSiblings`. A running child's result stays protected against each sibling that has settled meanwhile,
 and against each `Add` of its parent, separately. A third `Add` may then wait for that child although those cancel out.
 

@@ -137,6 +137,9 @@ func (table *Table) evaluateAccess(access *Access, older waiterSummary) verdict 
 		}
 		return verdictFinished
 	}
+	if kind == protocol.OperationAdd && e.others.idle > 0 {
+		table.requestSettlements(e.locks, t)
+	}
 	switch skip := e.getSkipStatus(); {
 	case access.Err != nil:
 	case e.others.inDoubt > 0:

@@ -210,6 +210,17 @@ func TestAddWaitsForSettledOffsettingAdds(t *testing.T) {
 	f.requireResult(f.submitOperation(newTransaction(3), "", newWithdrawal(1)), succeeded)
 }
 
+// The holder also has a failed child, at another record.
+func TestUnrelatedFailureKeepsOffsettingAdds(t *testing.T) {
+	f, holder := newFixture(t, 1), newInteractive(1)
+	f.requireResult(f.submitOperation(holder, newPath(0), newAdd(-1, math.MinInt64, math.MaxInt64)), succeeded)
+	f.endChild(holder, newPath(0), nesting.Settled)
+	f.endChild(holder, newPath(1), nesting.Aborted)
+	f.requireResult(f.submitOperation(holder, newPath(2), newWithdrawal(-1)), succeeded)
+	f.endChild(holder, newPath(2), nesting.Settled)
+	f.requireResult(f.submitOperation(newTransaction(2), "", newWithdrawal(1)), succeeded)
+}
+
 // Child 2 may have settled before child 1 and precede it, although the table learns of them in the order of their paths.
 func TestLaterRefundHidesBoundOfSibling(t *testing.T) {
 	f, holder := newFixture(t, 2), newTransaction(1)

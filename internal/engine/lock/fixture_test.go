@@ -130,6 +130,8 @@ func (f *fixture) requireCounter(expected int64) {
 
 func (*inquiries) AskToSkip(protocol.ActivityID, uint64) {}
 
+func (*inquiries) AskForSettlements(ident.TransactionID) {}
+
 func (*inquiries) AskForRetry(ident.GroupID, clock.Timestamp) {}
 
 // listEntries describes the entries of h, with their bounds.

@@ -111,17 +111,6 @@ func (locks *recordLocks) getFirstHolders() (holders [maxExaminedHolders]*holder
 	return holders
 }
 
-// netSettledDeltas applies the settlements of the open interactive transactions among the first holders of record, so that
-// deltas which cancel out block no Add. It skips a transaction with a failure, whose settled alternative may still lose its locks.
-func (table *Table) netSettledDeltas(record *Record) {
-	for _, h := range record.locks.getFirstHolders() {
-		if h != nil && h.summary.idle > 0 && !h.entries.hasOnly && !h.transaction.IsSweeping() && !h.transaction.hasLostObservations() &&
-			len(h.transaction.knowledge.GetFailures()) == 0 {
-			table.applyPendingFacts(h)
-		}
-	}
-}
-
 // HasSweeps reports whether AdvanceSweep has work.
 func (table *Table) HasSweeps() bool { return table.sweeps.GetLength() > 0 }
 

@@ -47,11 +47,12 @@ type Table struct {
 	// These are reused by each evaluation and each new entry.
 	evaluationView, insertionView entryView
 	// contended has the records with waiters, and dirty those of them whose locks have changed.
-	contended, dirty container.List[*recordLocks]
-	finished         container.List[*Request]
-	claims           claimSet
-	ranges           rangeSet
-	skipQueries      skipQuerySet
+	contended, dirty  container.List[*recordLocks]
+	finished          container.List[*Request]
+	claims            claimSet
+	ranges            rangeSet
+	skipQueries       skipQuerySet
+	settlementQueries settlementQuerySet
 }
 
 func (table *Table) getLocks(record *Record) *recordLocks {

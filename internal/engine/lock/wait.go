@@ -60,6 +60,8 @@ type Inquirer interface {
 	AskAncestor(request *Request, owner ident.Path)
 	// AskToSkip asks the coordinator of owner whether its lock may be skipped. number is for Table.HandleSkipAnswer.
 	AskToSkip(owner protocol.ActivityID, number uint64)
+	// AskForSettlements asks the root of id for the outcomes of its children.
+	AskForSettlements(id ident.TransactionID)
 	// AskForRetry asks whether the node of coordinator runs a retry with age. The answer is for Table.RenewClaims.
 	AskForRetry(coordinator ident.GroupID, age clock.Timestamp)
 }
@@ -153,6 +155,7 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 	table.expireClaims(now, inquirer)
 	table.abortFloorReaders(now, inquirer)
 	table.repeatSkipQueries(now)
+	table.sendSettlementQueries(now, inquirer)
 	table.dropImpliedLocks()
 	for locks := range table.contended.Iterate() {
 		table.updateIntake(locks)
@@ -172,6 +175,7 @@ func (table *Table) Inspect(now clock.Timestamp, inquirer Inquirer) {
 			// The waiters of a scarce counter wait for an epoch in any case.
 			mayPreempt := !locks.isScarce() || delay >= table.Scarcity.Epochs.Period
 			locks.questionHolders(oldest.Transaction, mayPreempt, now, inquirer)
+			table.requestSettlements(locks, oldest.Transaction)
 		}
 		if locks.isScarce() {
 			locks.preemptDisplacedHolders(now, inquirer)

@@ -103,6 +103,11 @@ func (i *inquirer) AskCoordinator(holder *lock.Transaction, urgency protocol.Urg
 	i.origins[holder.ID.Coordinator].queueQuestion(holder.ID, urgency)
 }
 
+// AskForSettlements names no owner, so that the root answers at once and accepts no tentative child.
+func (i *inquirer) AskForSettlements(id ident.TransactionID) {
+	i.env.SendToLeader(id.Coordinator, &protocol.AncestorQuery{Ancestor: protocol.ActivityID{Transaction: id}, Shard: i.replica.group})
+}
+
 func (i *inquirer) AskForRetry(coordinator ident.GroupID, age clock.Timestamp) {
 	i.env.SendToLeader(coordinator, &protocol.ClaimQuery{Pair: protocol.Pair{Coordinator: coordinator, Shard: i.replica.group}, Age: age})
 }
