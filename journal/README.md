@@ -406,6 +406,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [`changes --follow` ended when its node restarted](bug-new-follow-ends-at-restart.md)
 - [A commit lost a write, because its root counted a vote that the shard had forgotten](bug-new-forgotten-vote.md)
 - [A full heap refused the first write of an open transaction](bug-new-full-heap-refuses-open-transaction.md)
+- [With Go 1.27, no crash was reported](bug-new-go127-crash-labels.md)
 - [The dashboard booked the amount 1.000 as 1](bug-new-grouped-amount-in-dashboard.md)
 - [`load` stored `1,200.50` as 1](bug-new-grouped-digits-with-fraction.md)
 - [TypeScript committed past a rethrown error, and aborted after a caught one](bug-new-handled-errors-in-typescript.md)

@@ -30,11 +30,23 @@ const (
 	indexPrefix = "fencetx.index "
 )
 
-// The crash output has a space after the colon, and the goroutine profile has none.
-var (
-	inputPattern     = regexp.MustCompile(`"` + inputLabel + `": ?"([0-9a-f]+)"`)
-	procedurePattern = regexp.MustCompile(`"` + procedureLabel + `": ?("(?:[^"\\]|\\.)*")`)
-)
+// labelPattern matches a key and its value. The goroutine profile has no space after the colon, and the crash output of Go 1.27
+// quotes only a string with special characters.
+var labelPattern = regexp.MustCompile(`"?(fencetx\.\w+)"?: ?("(?:[^"\\]|\\.)*"|[\w./]+)`)
+
+// findLabel returns the value of key among the labels in text, or "".
+func findLabel(text, key string) string {
+	for _, match := range labelPattern.FindAllStringSubmatch(text, -1) {
+		if match[1] != key {
+			continue
+		}
+		if value, err := strconv.Unquote(match[2]); err == nil {
+			return value
+		}
+		return match[2]
+	}
+	return ""
+}
 
 // isProjectCode selects the procedures and indexes that get no labels, which cost four allocations for each call. They
 // neither start goroutines nor recurse.
@@ -57,15 +69,9 @@ func setLabels(procedure string, inputHash uint64) {
 
 // parseLabels sets only Procedure and InputHash.
 func parseLabels(text string) (report Report, hasLabels bool) {
-	input, procedure := inputPattern.FindStringSubmatch(text), procedurePattern.FindStringSubmatch(text)
-	if input == nil || procedure == nil {
-		return Report{}, false
-	}
-	var err error
-	if report.InputHash, err = strconv.ParseUint(input[1], 16, 64); err == nil {
-		report.Procedure, err = strconv.Unquote(procedure[1])
-	}
-	return report, err == nil
+	inputHash, err := strconv.ParseUint(findLabel(text, inputLabel), 16, 64)
+	report = Report{Procedure: findLabel(text, procedureLabel), InputHash: inputHash}
+	return report, err == nil && report.Procedure != ""
 }
 
 // WrapProcedure returns procedure with the labels and the refusals of l.
@@ -105,7 +111,7 @@ func (l *List) WrapIndex(definition protocol.IndexDefinition) protocol.IndexDefi
 // readCrashOutput reads output up to the header of the first goroutine, which is the one that has crashed, and no byte
 // further. It reports whether a procedure has caused the crash, and sets only Procedure and InputHash.
 func readCrashOutput(output io.Reader) (report Report, isProcedure bool) {
-	headerPattern := regexp.MustCompile(`^goroutine \d+ .*\]:$`)
+	headerPattern := regexp.MustCompile(`^goroutine \d+ .*[\]}]:$`)
 	for {
 		line, err := readLine(output)
 		// An operator's signal, or a fault of the engine, may hit a goroutine of any procedure.

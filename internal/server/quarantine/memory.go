@@ -149,10 +149,7 @@ func isApplicationFunction(name string) bool {
 		func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-var (
-	initialBytesPattern = regexp.MustCompile(`"` + residentLabel + `":"([0-9a-f]+)"`)
-	framePattern        = regexp.MustCompile(`(?m)^#\t0x[0-9a-f]+\t(\S+)\+0x`)
-)
+var framePattern = regexp.MustCompile(`(?m)^#\t0x[0-9a-f]+\t(\S+)\+0x`)
 
 // listRunningCalls reads the text form of the goroutine profile, which has a paragraph for each stack and set of labels.
 func listRunningCalls() (calls []runningCall) {
@@ -160,12 +157,11 @@ func listRunningCalls() (calls []runningCall) {
 	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A bytes.Buffer does not fail.
 	for paragraph := range strings.SplitSeq(profile.String(), "\n\n") {
 		report, hasLabels := parseLabels(paragraph)
-		initialBytes := initialBytesPattern.FindStringSubmatch(paragraph)
-		if !hasLabels || initialBytes == nil {
+		initialBytes, err := strconv.ParseUint(findLabel(paragraph, residentLabel), 16, 64)
+		if !hasLabels || err != nil {
 			continue
 		}
-		call := runningCall{Report: report}
-		call.initialBytes, _ = strconv.ParseUint(initialBytes[1], 16, 64) // setLabels has formatted it.
+		call := runningCall{Report: report, initialBytes: initialBytes}
 		for _, frame := range framePattern.FindAllStringSubmatch(paragraph, -1) {
 			if isApplicationFunction(frame[1]) {
 				call.entryFunction = frame[1]

@@ -65,6 +65,15 @@ func TestCrashOutputNamesOnlyACrashedProcedure(t *testing.T) {
 	}
 }
 
+func TestCrashOutputOfGo127IsRead(t *testing.T) {
+	for printed, name := range map[string]string{`shop.check_out`: "shop.check_out", `"a-b, fencetx.input: 2"`: "a-b, fencetx.input: 2"} {
+		output := "panic: defect\n\ngoroutine 7 [running] {fencetx.input: 1f, fencetx.procedure: " + printed + ", fencetx.resident: 0}:\n"
+		if report, isProcedure := readCrashOutput(strings.NewReader(output)); !isProcedure || report != (Report{Procedure: name, InputHash: 31}) {
+			t.Errorf("output %q gives %+v and %t", output, report, isProcedure)
+		}
+	}
+}
+
 func BenchmarkWrapProcedure(b *testing.B) {
 	procedure := openTestList(b, b.TempDir(), 1).WrapProcedure("p", func(*activity.Activity, []byte) ([]byte, error) { return nil, nil })
 	arguments := make([]byte, 200)
