@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/wire"
@@ -21,6 +22,8 @@ const (
 	minScannedBuckets = 128
 	// recordsPerBucket is the number of scanned records that take as long as one name bucket.
 	recordsPerBucket = 2
+	// scanAllowance bounds the time of the index's function in one scan.
+	scanAllowance = 100 * time.Millisecond
 )
 
 // orderedBudget bounds the scan and the sort of one read, to about 0.1 s each. Only tests assign it.
@@ -194,34 +197,103 @@ func (o *orderedRead) seekInRange(keyRange protocol.KeyRange) {
 	o.checkpoint.Seek(encodeStoredKey(start))
 }
 
+// skipUncovered makes the checkpoint continue at the next key after key, which has an affinity, that the index may cover.
+func (o *orderedRead) skipUncovered(key protocol.Key) {
+	affinity, name := key.SplitName()
+	covered := protocol.NewPrefixRange(protocol.Key{Space: key.Space, Name: affinity + protocol.AffinitySeparator + o.index.Prefix})
+	whole := protocol.NewPrefixRange(protocol.Key{Space: key.Space, Name: affinity + protocol.AffinitySeparator})
+	switch isBelow, isAscending := name < o.index.Prefix, o.query.Order == protocol.OrderAscending; {
+	case isAscending && isBelow:
+		o.checkpoint.Seek(encodeStoredKey(covered.Start))
+	case isAscending:
+		o.checkpoint.Seek(encodeStoredKey(whole.End))
+	case isBelow:
+		o.checkpoint.SeekBefore(encodeStoredKey(whole.Start))
+	default:
+		o.checkpoint.SeekBefore(encodeStoredKey(covered.End))
+	}
+}
+
+// recordScan is the state of one scanRecords.
+type recordScan struct {
+	budget scanBudget
+	// hasCovered reports a record that the index covers.
+	hasCovered bool
+	// middleSkipped and lastSkipped are keys that it does not cover. The former was read with halfKeyCount of the budget left.
+	middleSkipped, lastSkipped protocol.Key
+	halfKeyCount               int
+}
+
+// fillBatch adds at most maxCount covered records of keyRange that follow the cursor.
+func (o *orderedRead) fillBatch(batch *Batch, maxCount int, keyRange protocol.KeyRange, scan *recordScan) (hasMore bool) {
+	o.seekInRange(keyRange)
+	for ; len(batch.records) < maxCount && !batch.IsFull() && scan.budget.keyCount > 0; scan.budget.keyCount-- {
+		storedKey, value, exists := o.checkpoint.Next()
+		key := borrowKey(storedKey)
+		if !exists || key.Name == "" || !keyRange.Contains(key) {
+			return false
+		}
+		if o.index.Covers(key) {
+			batch.AddRecord(storedKey, value)
+			scan.budget.byteCount, scan.hasCovered = scan.budget.byteCount-len(value), true
+			continue
+		}
+		if scan.lastSkipped = cloneKey(key); scan.budget.keyCount >= scan.halfKeyCount {
+			scan.middleSkipped = scan.lastSkipped
+		}
+		o.skipUncovered(scan.lastSkipped)
+	}
+	return true
+}
+
 // scanRecords yields the stored records after the cursor that have the term, merged with the candidates of segments.
 func (o *orderedRead) scanRecords(budget scanBudget) scanResult {
+	scan := recordScan{budget: budget, halfKeyCount: budget.keyCount / 2}
 	batch, batchLength := o.index.newSingleSet().NewBatch(), o.query.Limit+1
+	batch.allowance = &timeAllowance{limit: scanAllowance}
 	for _, keyRange := range o.listRanges() {
 		for hasMore := true; hasMore; batch, batchLength = batch.recycle(), min(2*batchLength, maxBatchRecords) {
-			if budget.keyCount <= 0 || budget.byteCount <= 0 {
-				return scanExhausted
+			if scan.budget.keyCount <= 0 || scan.budget.byteCount <= 0 {
+				return o.endScan(&scan)
 			}
-			o.seekInRange(keyRange)
-			for len(batch.records) < min(batchLength, budget.keyCount) && !batch.IsFull() {
-				key, value, exists := o.checkpoint.Next()
-				if hasMore = exists && len(key) > 1 && keyRange.Contains(borrowKey(key)); !hasMore {
-					break
-				}
-				batch.AddRecord(key, value)
-			}
-			budget.keyCount, budget.byteCount = budget.keyCount-len(batch.records), budget.byteCount-len(batch.data)
-			if o.checkpoint.GetError() != nil || !o.yieldBatch(batch) {
+			hasMore = o.fillBatch(batch, batchLength, keyRange, &scan)
+			if o.checkpoint.GetError() != nil {
 				return scanStopped
+			}
+			o.extractTerms(batch)
+			deferredKey := batch.dropDeferredRecords()
+			if !o.yieldBatch(batch) {
+				return scanStopped
+			}
+			if deferredKey != nil {
+				return scanExhausted
 			}
 		}
 	}
 	return scanFinished
 }
 
-// yieldBatch moves the cursor to the last record of batch.
+// endScan leaves the cursor at the last covered record. A client may not read the others, so without one the cursor
+// moves to the shortest name between two skipped keys, which thousands of affinities separate.
+func (o *orderedRead) endScan(scan *recordScan) scanResult {
+	if scan.hasCovered {
+		return scanExhausted
+	}
+	lower, upper := min(scan.middleSkipped.Name, scan.lastSkipped.Name), max(scan.middleSkipped.Name, scan.lastSkipped.Name)
+	length := 0
+	for length < len(lower) && lower[length] == upper[length] {
+		length++
+	}
+	end := protocol.Key{Space: scan.lastSkipped.Space, Name: upper[:min(length+1, len(upper))]}
+	if !o.yieldKeysUpTo(&end) {
+		return scanStopped
+	}
+	o.after = end
+	return scanExhausted
+}
+
+// yieldBatch moves the cursor to the last record of a finished batch.
 func (o *orderedRead) yieldBatch(batch *Batch) (shouldContinue bool) {
-	o.extractTerms(batch)
 	callStart, hashStart := 0, 0
 	for index, record := range batch.records {
 		isCandidate := false

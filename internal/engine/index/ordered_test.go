@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/storage"
@@ -88,6 +90,58 @@ func TestOrderedReadEndsWithinItsBudget(t *testing.T) {
 	}
 }
 
+func TestScanRunsSlowFunctionWithoutLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callTime = time.Millisecond
+		f := newFixture(t, 1<<20)
+		changes := generateChanges(3000, "y")
+		for key := range changes {
+			if strings.HasPrefix(key.Name, "a2") {
+				changes[key] = "x"
+			}
+		}
+		f.writeCheckpoint(newTestSet("a"), changes)
+		x := newSlowSet(callTime, "a").FindIndex("a")
+		for _, bucketCount := range []int{1 << 20, 0} {
+			SetOrderedBudget(t, 1<<20, bucketCount)
+			reader, startTime := x.NewReader(&protocol.Query{Index: "a", Term: "x", IsGlobal: true, Limit: 1, Order: protocol.OrderAscending}), time.Now()
+			keys, _ := f.readOrdered(reader, 1)
+			if _, hasEnd := reader.GetScanEnd(); time.Since(startTime) > scanAllowance+callTime || hasEnd != (bucketCount == 0) || hasEnd != (len(keys) == 0) {
+				t.Errorf("with a budget of %d buckets the read takes %s, and has %d candidates and hasEnd=%t", bucketCount, time.Since(startTime), len(keys), hasEnd)
+			}
+		}
+	})
+}
+
+// A client that may read an index need not be allowed to see the keys of other records.
+func TestScanEndNamesUncoveredRecord(t *testing.T) {
+	const affinityCount, suffix = 2000, "@example.com"
+	f, set := newFixture(t, 1<<20), newTestSet("b")
+	SetOrderedBudget(t, 500, 0)
+	changes := map[protocol.Key]string{protocol.NewApplicationKey("", "user1000"+suffix, "b"): "x"}
+	for number := range affinityCount {
+		changes[protocol.NewApplicationKey("", fmt.Sprintf("user%04d%s", number, suffix), "a")] = "x"
+		changes[protocol.NewApplicationKey("", fmt.Sprintf("user%04d%s", number, suffix), "c")] = "x"
+		changes[protocol.NewApplicationKey("", "user0500"+suffix, fmt.Sprint("c", number))] = "x"
+	}
+	f.writeCheckpoint(set, changes)
+	x := set.FindIndex("b")
+	for _, order := range keyOrders {
+		query, candidateCount, readCount := protocol.Query{Index: "b", Term: "x", IsGlobal: true, Limit: 10, Order: order}, 0, 0
+		for hasEnd := true; hasEnd && readCount < 100; readCount++ {
+			reader := x.NewReader(&query)
+			keys, _ := f.readOrdered(reader, query.Limit)
+			candidateCount += len(keys)
+			if query.After, hasEnd = reader.GetScanEnd(); !x.Covers(query.After) && len(query.After.Name) >= len("user0000") {
+				t.Fatalf("order %d: a scan ends at %q, which shows a record outside the index", order, query.After.Name)
+			}
+		}
+		if candidateCount != 1 || readCount < 5 || readCount == 100 {
+			t.Errorf("order %d: %d reads have %d candidates, expected 5 to 99 and 1", order, readCount, candidateCount)
+		}
+	}
+}
+
 func TestOrderedCandidatesAreCompleteBeyondOnePass(t *testing.T) {
 	f, set := newFixture(t, 1<<20), newTestSet("a")
 	const recordCount = 2*maxOrderedCandidates + 100
@@ -106,7 +160,7 @@ func drawChanges(random *rand.Rand, count int) map[protocol.Key]string {
 	changes := map[protocol.Key]string{}
 	for range count {
 		name := fmt.Sprintf("%c%d", 'a'+random.IntN(3), random.IntN(400))
-		key := protocol.NewApplicationKey([]string{"", "site"}[random.IntN(2)], []string{"", "", "z"}[random.IntN(3)], name)
+		key := protocol.NewApplicationKey([]string{"", "site"}[random.IntN(2)], []string{"", fmt.Sprint("z", random.IntN(60))}[random.IntN(2)], name)
 		changes[key] = []string{"", "x", "xy", "y", "y", "-", "!"}[random.IntN(7)]
 	}
 	return changes
