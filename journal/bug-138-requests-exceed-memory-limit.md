@@ -25,6 +25,9 @@ The peaks are resident memory. No run was in a cgroup of its own.
 **Failed attempts.** With reservations only for later writes, the last case reached 532 MiB, because first writes went on up to 55%. Refusing a first write by its reservation would break the rule that it follows a successful `Begin`, so the reservations raise the pressure instead.
 A factor of 3 for growing lists gave peaks of up to 912 MiB in the first case, and 4 is used.
 
+A model-labelled tester then found that refused sessions waited for each other without end: each repeated its operation, which renewed it and kept its reservation.
+A session now aborts with `conflict` after 1.5 s of refusals plus a quarter of its age, so the oldest goes on (`TestRefusedSessionsWaitForEachOther`).
+
 **Options not taken.** A fixed limit on the elements of an input would refuse inputs that a large node handles. One size for all elements of a type would overcharge a long list of numbers beside a short list of large structs.
 Pacing the commits would hold their locks and delay snapshots.
 

@@ -119,6 +119,30 @@ func TestSubtransactionsShareMemoryBudget(t *testing.T) {
 	}
 }
 
+// Each of two sessions needs the memory of the other, and repeats its refused operation.
+func TestRefusedSessionsWaitForEachOther(t *testing.T) {
+	const stepCount = 256
+	s := newScenario(t, withFreeMemory(2*stepCount*550))
+	older := s.beginHandle()
+	s.runFor(deadline * 2 / 3)
+	younger := s.beginHandle()
+	for s.runSubtransactions(older, 1)+s.runSubtransactions(younger, 1) > 0 {
+		s.requireSetup(s.cluster.GetTime() < time.Hour, "no session was refused")
+	}
+	var youngerErr, olderErr *txerror.Error
+	for range 10 * time.Second / protocol.MemoryRetryDelay {
+		s.runFor(protocol.MemoryRetryDelay)
+		olderErr = s.waitForResponse(s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: older})).Err
+		if olderErr == nil {
+			break
+		}
+		youngerErr = s.waitForResponse(s.submitRequest(nodeA, protocol.Request{Kind: protocol.RequestBeginChild, Handle: younger})).Err
+	}
+	if olderErr != nil || youngerErr == nil || youngerErr.Code != txerror.Conflict {
+		t.Errorf("the older session gets %v and the younger %v, expected success and Conflict", olderErr, youngerErr)
+	}
+}
+
 // writeUntilRefusal returns how many large values handle writes, alternately at shardX and shardY.
 func (s *scenario) writeUntilRefusal(handle protocol.Handle, maxCount, valueBytes int) int {
 	for count := -2; count < maxCount; count++ {

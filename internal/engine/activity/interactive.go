@@ -8,6 +8,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/coordinator"
 	"github.com/galloway-freight/fencetx/internal/engine/memorybudget"
 	"github.com/galloway-freight/fencetx/internal/protocol"
+	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -41,6 +42,8 @@ type session struct {
 	// memory is for the operationCount operations so far.
 	memory         memorybudget.Reservation
 	operationCount int64
+	// refusedAt is 0 unless the last operation was refused for memory. It is the time of the first such refusal in a row.
+	refusedAt clock.Timestamp
 }
 
 func (r *Runtime) beginInteractive(leader *coordinator.Leader, request *protocol.Request) protocol.Response {
