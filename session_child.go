@@ -23,6 +23,8 @@ type sessionChild struct {
 	id uint64
 	// caller started the child, which matters to a resumed Session.
 	caller *auth.Caller
+	// deadline is that of the context with which a future has started, or zero.
+	deadline futureDeadline
 	// interrupt ends the context of the child's goroutine. hasBody reports that this runs user code.
 	interrupt context.CancelCauseFunc
 	hasBody   bool
@@ -62,9 +64,13 @@ func (s *Session) addFailedChild(err error) *sessionChild {
 
 // startChild runs run on a new goroutine. The caller cannot recover its panic, so that fails the child, as in a procedure.
 func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild {
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline {
+		ctx = context.WithValue(ctx, futureDeadlineKey{}, futureDeadline(deadline))
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	c := s.addChild(cancel)
-	c.caller = auth.GetCaller(ctx)
+	c.caller, c.deadline = auth.GetCaller(ctx), futureDeadline(deadline)
 	go runRecovering(func() (err error) {
 		c.result, err = run(ctx, c)
 		return err
@@ -210,6 +216,10 @@ func (c *sessionChild) rejectOutput(err error) {
 
 // Cancel implements nodeapi.Child.
 func (c *sessionChild) Cancel() {
+	if c.deadline.hasPassed() {
+		// A child that still runs has timed out, and its context ends by itself. It must report that before the cancellation.
+		<-c.done
+	}
 	c.lockOutcome()
 	defer c.unlockOutcome()
 	c.outcome.MarkCanceled()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -120,10 +121,20 @@ func (s *Session) markDiscarded(ctx context.Context) {
 	}
 }
 
-// hasTimedOut also reports the context of a future whose Wait has timed out.
+// futureDeadline is a value of the context of a future. It also shows a timeout that a cancellation has overtaken.
+type futureDeadline time.Time
+
+type futureDeadlineKey struct{}
+
+func (d futureDeadline) hasPassed() bool {
+	return !time.Time(d).IsZero() && time.Until(time.Time(d)) <= 0
+}
+
+// hasTimedOut also reports the context of a future whose deadline has passed, or whose Wait has timed out.
 func hasTimedOut(ctx context.Context) bool {
 	_, isWaitTimeout := errors.AsType[waitTimeoutError](context.Cause(ctx))
-	return isWaitTimeout || nodeapi.HasTimedOut(ctx)
+	deadline, _ := ctx.Value(futureDeadlineKey{}).(futureDeadline)
+	return isWaitTimeout || deadline.hasPassed() || nodeapi.HasTimedOut(ctx)
 }
 
 // waitTimeoutError is the cause of the context of a future whose Wait has timed out.

@@ -18,7 +18,6 @@ func TestInitReportsIssuedKeys(t *testing.T) {
 		{[]string{"nodes/rotterdam-node-1/server.pem", "nodes/rotterdam-node-1/server-key.pem"}, "and issued new keys for rotterdam-node-1."},
 		// A command that is killed between a key and its certificate leaves only the key.
 		{[]string{"nodes/antwerp-node-1/certificate.pem"}, "and issued new keys for antwerp-node-1."},
-		{[]string{"nodes/hamburg-node-1/server.pem"}, "and issued new keys for hamburg-node-1."},
 		{[]string{"nodes", "ca.pem", "ca-key.pem"}, "and issued a new CA and new keys for every node."},
 	} {
 		for _, path := range step.removedPaths {
@@ -31,5 +30,17 @@ func TestInitReportsIssuedKeys(t *testing.T) {
 			t.Fatalf("run %d: exit code %d, stdout %q, stderr %q; expected %q, and the advice to bootstrap only in run 0",
 				index, exitCode, stdout, stderr, step.expected)
 		}
+	}
+}
+
+func TestInitKeepsServerKeyWithoutCertificate(t *testing.T) {
+	directory := t.TempDir()
+	arguments := []string{"init", "../deploy/topology.toml", "--deployment-dir", directory}
+	executeArguments(nil, arguments...)
+	if err := os.Remove(filepath.Join(directory, "nodes/hamburg-node-1/server.pem")); err != nil {
+		t.Fatal(err)
+	}
+	if exitCode, _, stderr := executeArguments(nil, arguments...); exitCode == 0 || !strings.Contains(stderr, "to issue a new certificate, delete") {
+		t.Errorf("exit code %d, stderr %q; expected a refusal to replace the key", exitCode, stderr)
 	}
 }

@@ -14,3 +14,19 @@ A session's coordinator does not know the deadline. Sending it with `BeginChild`
 **Cost.** One reading of the clock and one small allocation for each local child with a deadline of its own.
 
 **Test.** `TestDiscardAfterTimeoutHidesRequiredOperation` failed in all 15 rounds. It has a mutant for each side.
+
+## The child's own deadline
+
+A second model-labelled tester broke that fix within ten minutes. It protected the count of the subtransaction around the discard, but not the discarded child itself.
+
+| trigger | commits without the write |
+| --- | --- |
+| `future.Cancel()` after the future's own context has timed out, or `cancel()` between its deadline and its timer | 62 of 320 |
+| A local child panics after its timeout, which skipped the guard at a body's return | 92 of 150 |
+
+So the guard at a body's return is deleted, and the one function through which every discard passes now decides: **a child that is still running after its deadline has timed out,** whatever ends it. Every future now stores its deadline.
+In a session, a future's context carries its deadline, and `Cancel` lets a future that has passed it report first.
+
+The price is in the safe direction. A cancellation just before the deadline can take effect just after it, and then refuses the commit.
+
+`TestEndAtOwnDeadlineHidesRequiredOperation` failed in 7 of its 9 combinations.

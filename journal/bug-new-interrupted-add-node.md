@@ -14,7 +14,7 @@ The repeat of `add-node` or `add-site` writes the files at once if the node at `
 
 ## Twins
 
-A command that was killed between a node's key and its certificate failed at each repeat, until the operator deleted both. The certificate is written last, so its absence alone now makes the command issue both (`TestInitReportsIssuedKeys`). A lone key of the CA is still never replaced.
+A command that was killed between a node's key and its certificate failed at each repeat, until the operator deleted both. The certificate is written last, so its absence alone now makes the command issue both (`TestInitReportsIssuedKeys`). A lone key of the CA is still never replaced. Nor is a lone server key: my first version replaced it, and a model-labelled tester lost a key that was waiting for another CA's certificate (`TestInitKeepsServerKeyWithoutCertificate`). That interruption still needs the deletion that the message names.
 
 ## Failed attempts and wrong guesses
 

@@ -2,7 +2,7 @@
 // self-contained directory for each node.
 //
 // Invariant: no function replaces an existing private key, certificate or token, other than a short-lived server
-// certificate and a node's key without its certificate, and a directory never changes to a cluster that its nodes' data would refuse.
+// certificate and a peer key without its certificate, and a directory never changes to a cluster that its nodes' data would refuse.
 // An interrupted call can be repeated.
 package provision
 
@@ -357,7 +357,8 @@ func ensureServerCertificate(authority *certs.Authority, member config.Member, t
 		return err
 	}
 	hosts, validity := append([]string{host}, topology.ServerNames...), topology.ServerCertificateValidity.Duration
-	if isAbsent(certificateFile) || validity != 0 && authority.HasIssued(certificateFile) {
+	// A server key without a certificate may be the operator's own, and wait for another CA.
+	if isAbsent(certificateFile, keyFile) || validity != 0 && authority.HasIssued(certificateFile) {
 		return authority.WriteServerFiles(hosts, validity, certificateFile, keyFile)
 	}
 	return addReissueHint(certs.VerifyServerFiles(hosts, certificateFile, keyFile), certificateFile, keyFile)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/galloway-freight/fencetx/internal/container"
 	"github.com/galloway-freight/fencetx/internal/invariant"
-	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/protocol/nesting"
@@ -169,7 +168,7 @@ func (a *Activity) runBody() {
 
 	var result []byte
 	var failure *txerror.Error
-	hasReturned, hasTimedOut := false, false
+	hasReturned := false
 	defer func() {
 		if !hasReturned {
 			failure = a.describePanic(recover())
@@ -181,9 +180,6 @@ func (a *Activity) runBody() {
 		r.countBody(a.tree.id, -1)
 		a.countBodyEnd()
 		a.releaseReference()
-		if hasTimedOut {
-			a.self.recordTimeoutOrLoss()
-		}
 		if failure != nil && !a.isFenced {
 			a.tree.checkLocalDeadline()
 		}
@@ -193,9 +189,6 @@ func (a *Activity) runBody() {
 	failure = txerror.Convert(err)
 	if failure == nil {
 		a.checkBoundContext()
-	} else if a.boundContext != nil {
-		// The error of the body may overtake the interruption by its context.
-		hasTimedOut = nodeapi.HasTimedOut(a.boundContext)
 	}
 	hasReturned = true
 }

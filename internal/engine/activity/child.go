@@ -82,7 +82,7 @@ type childExtra struct {
 	abortArguments string
 	// unbindContext stops the cancellation by a context. It may be nil.
 	unbindContext func() bool
-	// contextDeadline is that of the context of a local child, as a reading of the monotonic clock, or nil.
+	// contextDeadline is that of the context with which the child has started, as a reading of the monotonic clock, or nil.
 	contextDeadline *time.Duration
 }
 

@@ -143,16 +143,24 @@ func (a *Activity) startFuture(ctx context.Context, start func(c *Child, caller 
 	r.mutex.Lock()
 	defer r.unlockEngine()
 	start(c, caller)
-	c.bindContext(caller.ctx)
+	c.bindContext(&caller)
 	return c
 }
 
-// bindContext makes the end of ctx, which may be nil, interrupt c.
-func (c *Child) bindContext(ctx context.Context) {
+// bindContext makes the end of the caller's context interrupt c.
+func (c *Child) bindContext(caller *callerContext) {
+	ctx := caller.ctx
 	if ctx == nil || !c.isRunning() {
 		return
 	}
 	r := c.parent.tree.runtime
+	if !caller.deadline.IsZero() {
+		// This reading comes first, so that the result is not after the deadline.
+		now := r.env.ReadMonotonicClock()
+		if timeout := caller.getTimeout(c.parent.tree); timeout > 0 {
+			c.ensureExtra().contextDeadline = new(now + timeout)
+		}
+	}
 	var unbind func() bool
 	r.runUnlocked(func() { unbind = r.watchContext(ctx, c.interruptByContext) })
 	if c.isRunning() {
@@ -162,27 +170,18 @@ func (c *Child) bindContext(ctx context.Context) {
 	}
 }
 
-// setBoundContext records the context with which the local child a has started.
-func (a *Activity) setBoundContext(caller *callerContext) {
-	if a.boundContext = caller.ctx; caller.deadline.IsZero() {
-		return
-	}
-	// This reading comes first, so that the result is not after the deadline.
-	now := a.tree.runtime.env.ReadMonotonicClock()
-	if timeout := caller.getTimeout(a.tree); timeout > 0 {
-		a.self.ensureExtra().contextDeadline = new(now + timeout)
-	}
+// hasPassedDeadline reports whether code may have seen the deadline of c pass, which can precede the interruption of c.
+func (c *Child) hasPassedDeadline() bool {
+	t, deadline := c.parent.tree, c.getExtra().contextDeadline
+	return deadline != nil && t.runtime.env.ReadMonotonicClock() >= *deadline || t.top.hasPassedDeadline()
 }
 
-// hasPassedDeadline reports whether the code of a may have seen its deadline pass, which can precede the fence of a.
+// hasPassedDeadline is the same for the deadline of the tree's own context, if a is its top.
 func (a *Activity) hasPassedDeadline() bool {
-	var deadline *time.Duration
 	if a.self != nil {
-		deadline = a.self.getExtra().contextDeadline
-	} else if a.tree.localDeadline != nil {
-		deadline = &a.tree.localDeadline.monotonic
+		return a.self.hasPassedDeadline()
 	}
-	return deadline != nil && a.tree.runtime.env.ReadMonotonicClock() >= *deadline
+	return a.tree.localDeadline != nil && a.tree.runtime.env.ReadMonotonicClock() >= a.tree.localDeadline.monotonic
 }
 
 // checkBoundContext fences a if the context of its body has ended, so that the body cannot see that end

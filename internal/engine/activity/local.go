@@ -43,7 +43,7 @@ func (a *Activity) StartChildContext(ctx context.Context, body Body) *Child {
 	return a.startFuture(ctx, func(c *Child, caller callerContext) {
 		a.startLocal(c, wrapBody(body), nil, caller.err)
 		if c.local != nil {
-			c.local.setBoundContext(&caller)
+			c.local.boundContext = caller.ctx
 		}
 	})
 }
@@ -60,10 +60,9 @@ func (a *Activity) RunChildContext(ctx context.Context, body Body) ([]byte, erro
 	defer r.unlockEngine()
 	a.openLocal(c, caller.err)
 	if c.local != nil {
-		c.local.procedure = wrapBody(body)
-		c.local.setBoundContext(&caller)
+		c.local.procedure, c.local.boundContext = wrapBody(body), caller.ctx
 		a.blockedCount++
-		c.bindContext(caller.ctx)
+		c.bindContext(&caller)
 		r.runUnlocked(c.local.runBody)
 		a.parkForChildren(&callerContext{}, c.getRange())
 		a.parkForFailureAck()

@@ -68,8 +68,15 @@ func (r *Runtime) HandleRequiredHeld(from ident.NodeID, message *protocol.Requir
 	}
 }
 
-// discardRequired takes the required operations of c from its parent.
+// discardRequired takes the required operations of c from its parent. If c is still running after its deadline, it has timed out first.
 func (c *Child) discardRequired() {
+	if c.hasPassedDeadline() {
+		c.recordTimeoutOrLoss()
+	}
+	c.releaseRequired()
+}
+
+func (c *Child) releaseRequired() {
 	if c.requiredState < requiredDiscarded {
 		c.requiredState = requiredDiscarded
 		if c.requiredCount > 0 {
@@ -93,7 +100,7 @@ func (c *Child) recordTimeoutOrLoss() {
 	if c.requiredCount > 0 && !c.parent.IsSnapshot() {
 		c.inheritRequiredFailure()
 	}
-	c.discardRequired()
+	c.releaseRequired()
 	c.requiredState = requiredTimedOut
 }
 

@@ -102,3 +102,56 @@ func TestDiscardAfterTimeoutHidesRequiredOperation(t *testing.T) {
 		}
 	})
 }
+
+// Each program ends a child that still holds a required operation, just as the child's own deadline passes.
+func TestEndAtOwnDeadlineHidesRequiredOperation(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+		client := cluster.Dial(0)
+		_, key, _ := fixture.NewKeys(t)
+		fixture.RequireNoError(t, fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, key, 0) }))
+		addAndWait := func(ctx context.Context, tx *fencetx.Tx) error {
+			err := tx.Add(ctx, key, 1, 0, 999, fencetx.Required())
+			<-ctx.Done()
+			return errors.Join(err, ctx.Err())
+		}
+		type future interface {
+			Cancel()
+			Wait(context.Context) (struct{}, error)
+		}
+		starts := map[string]func(context.Context, *fencetx.Tx) future{
+			"call": func(ctx context.Context, tx *fencetx.Tx) future {
+				return fixture.ClosureProcedure.Start(ctx, tx, key, fixture.StoreClosure(addAndWait))
+			},
+			"child": func(ctx context.Context, tx *fencetx.Tx) future { return tx.StartChild(ctx, addAndWait) },
+			"panicking child": func(ctx context.Context, tx *fencetx.Tx) future {
+				return tx.StartChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error { panic(addAndWait(ctx, tx)) })
+			},
+		}
+		for name, start := range starts {
+			for _, ending := range []string{"Cancel", "cancelled context", "Wait"} {
+				root := func(ctx context.Context, tx *fencetx.Tx) error {
+					childContext, cancel := context.WithTimeout(ctx, callTimeout)
+					defer cancel()
+					deadline, _ := childContext.Deadline()
+					child := start(childContext, tx)
+					time.Sleep(time.Until(deadline))
+					switch ending {
+					case "Cancel":
+						child.Cancel()
+					case "cancelled context":
+						cancel()
+					}
+					_, _ = child.Wait(ctx)
+					return nil
+				}
+				for range 8 {
+					procedureErr, sessionErr := fixture.RunRoot(ctx, client, root), client.RunTransaction(ctx, root)
+					if !errors.Is(procedureErr, fencetx.ErrInvalidArgument) || !errors.Is(sessionErr, fencetx.ErrInvalidArgument) {
+						t.Errorf("%s, %s: the procedure returned %v and the session %v, expected two refusals", name, ending, procedureErr, sessionErr)
+					}
+				}
+			}
+		}
+	})
+}
