@@ -7,7 +7,7 @@ In model-labelled [runs on 480 machines](runs-on-480-machines.md), the machine t
 ## Cause
 
 **We blamed `status`, but it was `bootstrap`.** The samples rise by 2,500 within 4 s of each `bootstrap`, which the benchmark's script repeats before every run. They rise by about 120 when only `status` runs.
-The called node asked each of the 1,440 nodes itself, and kept those connections for 30 s. The other half of the sockets lasted 60 s, and probably belongs to the machine's tunnel, which opens its own for each peer.
+The called node asked each of the 1,440 nodes itself, and kept those connections for 30 s. The other half of the sockets lasted 60 s, and belongs to the machine's tunnel: a later run counted 1,487 in the node and 3,003 on its machine. With the fix the node had [at most 347](runs-on-480-machines.md#fourth-set-of-machines).
 
 ## Fix
 

@@ -24,6 +24,11 @@ In model-labelled [runs on 480 machines](runs-on-480-machines.md#third-set-of-ma
 | Compare the source with the site's mean | A new machine beside eleven busy ones would get nothing. |
 | Double the interval between a site's changes of relays | The first three changes remain, of about five. |
 
+## Result
+
+In [one pair of runs](runs-on-480-machines.md#fourth-set-of-machines) on the same 480 machines, changes of relays fell from 109 to 15, moves from 44 to 12 and splits from 8 to 4. The p99 of bookings fell from 1,328 to 543 ms.
+The three fixes were not measured apart.
+
 ## Cost
 
 A site with machines at 80% and 35% stays so. A relay on a bad machine is bypassed for 18 s longer, during which the others carry its share. Leaders still leave a slow machine within a second, because a booking waits for them.

@@ -124,7 +124,7 @@ The first set committed 41,604 a second, but on other machines and after several
 | % of the median machine of two cores | the nodes compute 19, and are in the kernel 8; tunnel 21; disk 2; withheld 5; idle 41 |
 | Connections of a node | 33 on average, and at most 128 |
 
-## What stands in the way
+### What stood in the way
 
 **T9 is missed:** the p99 is 9.6 times the limit and 2.8 times the target, and no more than 500 machines could be had. T23's goodput and start hold in this one run, but not its readiness after the load.
 45 s after the load, all nodes answered, but one was slow and a replica was moving, so `status` said `degraded`.
@@ -141,3 +141,72 @@ The first set committed 41,604 a second, but on other machines and after several
 3. What do T4 to T7 and a power loss of all machines do at 60,000 bookings a second, and does `recover` finish at this size?
 
 A rehearsal on 48 machines of one core, the smallest cluster with relays, checks the scripts first.
+
+The commit is 0029768d, with default settings, on other machines of the same sizes and six generators of 8 cores. Each load had 10 s of warm-up. **Every run verified,** and no node logged a panic or an error.
+
+### Starts
+
+| one machine paused for its first 10 s | seconds from the first process until `status --check` passes |
+| --- | --- |
+| Three new clusters | 21, 17, 16 |
+| Two restarts after SIGKILL of all nodes, with the data of the loads | 16, 15 |
+| A restart after a power loss of all machines, with the load still on | 20 |
+
+### Load
+
+The last release, c821ef6d, ran once on the same machines, 18 minutes later. Other fixes also lie between the two commits. The counts of changes cover the 130 s of load, on all machines.
+
+| `mix` from idle, 60,000/s for 120 s | c821ef6d | 0029768d |
+| --- | --- | --- |
+| Goodput | 58,042 | **58,423** |
+| Booking p50 / p99 / p99.9, ms | 222 / 1,328 / 3,105 | 229 / **543** / 1,019 |
+| Failed bookings | 0.61% | 8 of 7.2 million |
+| Quote p50 / p99, ms | 327 / 1,533 | 340 / 740 |
+| Lowest goodput of a measured second | 36,000 | 51,000 |
+| Changes of relays | 109 | 15 |
+| Moved replicas; splits | 44; 8 | 12; 4 |
+| Transfers of leadership | 305 | 141 |
+| Node cores; steal of the median and the worst machine | 212; 0.06, 1.1 | 214; 0.09, 1.3 |
+| `status --check` in the 15 s after the load, beside the verification | passes once, at 14 s | passes from 2 s, and fails again at 7, 13 and 14 s |
+| Most sockets of one node | 1,487 | 347 |
+
+The old commit fell to 36,000 a second at second 55, as it did on the third set. Its balancers had just ended their first minute, and started 26 operations within 20 s.
+The later failures of the check were true: one node's network delayed it by 26 to 465 ms. The busiest node of the median machine had about 100 sockets, and only the node that took the commands had over 207.
+
+Then 180,000 a second for 15 s committed **68,559** a second, and the check passed from 5 s after the load. That run is void, because the generators lagged by 2.6 s and sent only 118,000 a second. Goodput had one trough of 2 s at 40,000.
+
+| at 60,000/s, where the limit is 118 ms | |
+| --- | --- |
+| A booking's stages, p50 / p99 in ms | admission 0 / 21; before the last call 0 / 17; wide area 68 / 80; procedure 0 / 108; **batching, relays and replication 116 / 336**; after the call 9 / 21; decision 16 / 50 |
+| A quote at the shard | 192 / 480 |
+| % of the median machine of two cores; of one | the nodes compute 20; 22, and are in the kernel 8; 7. Tunnel 20; 20. Disk 1; 1. Withheld 8; 6. Idle 38; 42 |
+| The last ones | No node was last for over 1.2% of the late bookings. The first three were on machines that lost 0.5 to 0.7 of their two cores. |
+
+### Faults at 60,000 a second
+
+Each is one run beside `mix`. Only 70% of the bookings take under 250 ms without a fault, so the benchmark's *recovery*, which needs 90%, is never observed. The table gives the goodput of each second instead.
+
+| scenario | last lock free | goodput | failed bookings | booking p99; slowest, ms | verdict |
+| --- | --- | --- | --- | --- | --- |
+| T4: a site with 50,000 holds and 1.37 million lock holders is killed | 3.9 s | 46,000 for one second | 0.03% | 751; 5,255 | The cleanup is met. |
+| T4: its coordinators' nine replicas are cut off for 11 s | **5.3 s**, and 8,410 intents stay in doubt | 38,000 on average, and 16,000 at least | 9.7%, and 19% of the quotes | 5,001; 5,255 | Missed. The time is an upper bound from polling 1,440 nodes. |
+| T5: 100,000 holds of 30 sites | | 57,000 against 59,000 | 0.01% | 973; 4,715 | Met: no hold was lost, and extensions were 0.98% of the messages. |
+| T6: 144 clocks are 4 s wrong, and the site is killed | 1.6 s | 46,000 for one second | 0.02%; 0.01% of the healthy ones | 917; 5,038 | The aborts are met. Only 19,832 of the holds were at the killed site, so the cleanup has no verdict. |
+| T7: a site is killed for 15 s | 2.0 s | 50,000 for one second, and 53,000 at its return | **0.023%** | 645; 4,596 | Missed. A cancel took 5.1 s. |
+| Power loss of all machines | | 0 for 24 s, and 64,000 within 2 s of the first commits | 31% of 80 s | | No acknowledged booking was lost, and 78,799 unknown outcomes were resolved. |
+
+The processes started 10 s after the power loss, and the groups then waited for the paused machine, as after any full restart.
+
+With two adjacent sites stopped, `status` took 0.9 s, the dry run of `recover` 1.5 s, and `recover --accept-loss` 14 s. We did not verify the records after that recovery.
+
+### What stands in the way
+
+**Every figure of T23 is reached, but its overload is void:** the nodes saw twice the rate and not three times, and each load ran once. **T9 is missed:** the p99 is 4.6 times the limit and 1.4 times the target, T4 and T7 are missed, and 480 machines are not 1,000.
+
+- **The median is already 229 ms.** Half of it is the batching, the two relays and the replication of the slowest call. The machines are 40% idle, and their tunnel costs as much as the nodes compute.
+- **Aborted transactions keep their locks after a site fails.** The failures of T7 were all conflicts. In one coordinator's log, cancels waited for their own earlier attempts, which had lost a call to the dead site.
+  That fits the [limit on revocations](bug-revocation-limit-at-peak.md), which is far lower behind relays. We did not test a higher one.
+- **A staggered outage ends requests for good.** In the rehearsal, 0.06% of the bookings failed at once. On one machine, six nodes of a site that were killed 50 ms apart reproduced that, and every error was `repeated_node_loss`:
+  the retry had gone to the next node of the same site. The run of T6 had 227 unknown outcomes, whose reasons the report does not give.
+- **Sockets can still burst.** The called node had 1,173 sockets in one sample, at the end of the recovery or in the `status` after it. The search for a delegate asks a whole site once three of its nodes have not answered within 600 ms, which may be the cause.
+- **Four shards were still split,** at 42 to 65% of a core. That figure includes the waits for a processor.
