@@ -173,7 +173,8 @@ func testFailedParentOfLongCall(t *testing.T) {
 
 // An ordinary call has used almost the whole deadline, so the root gives up the next call before any round can cover it.
 func TestLateCallBlamesShard(t *testing.T) {
-	s := newScenario(t)
+	// With default placement, a detour would carry the rounds around the held link to Z, and the call would not be late.
+	s := newScenario(t, withFixedPlacement)
 	quiesceAt := s.cluster.GetTime() + deadline
 	root := s.beginRoot(nodeA)
 	slow := root.callShard(shardX)
