@@ -29,3 +29,19 @@ The nodes use about 8 cores with the invariants on, so the test has a CI stage o
 | `TestSilentNode` left real sockets | Not restored. It asserts elapsed times, which only virtual time makes steady. |
 | An overload test passes on 36 fixed seeds, although 2 of 400 fail | Not restored. |
 | The lock model exempts an `Add` to an undone write | Unchanged. |
+
+## An independent reading of the replaced tests
+
+A model-labelled reviewer read every deleted line of the tests and mutants since 05db98d2. No mutant and no passing test was gone, but seven checks had lost something. Each now has it back.
+
+| check | what it had lost | repair |
+| --- | --- | --- |
+| `TestOrderedCandidatesAreCompleteBeyondOnePass` | A new scan took enough records that the sort no longer truncated. | More records. |
+| `TestOrderedPageReadsFewPostings` | Its bound on the seeks of an unordered page. | `TestUnorderedPageReadsFewPostings`. |
+| The mutant `client-waits-for-lost-timestamp` | It removed two defences, so neither was shown alone. | One edit again. The test checks a response's generation, and a table checks the client. |
+| The mutant `equal-counters-allow-discard` | The same. | One edit again. |
+| The mutant `split-in-outage-pins-no-base` | The same. | `TestNeededBaseWaitsForDestination` has the single edit. |
+| `TestSessionRenewedByOperationsSurvivesElection` | The case with one `Renew`. | Restored. |
+| The test of a copy that fills the disk | The error of the real `AddReplica`. | `TestSetAsideOnFullDiskLeavesNoCopy`. |
+
+After that reading, `TestLateCallBlamesShard` got fixed placement also in the strict mode. Its set-up now holds a link for long enough that a detour bypasses it, and the call is then not late.

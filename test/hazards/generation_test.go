@@ -79,8 +79,8 @@ func TestEqualCountersBothServe(t *testing.T) {
 	s.recoverBothSides()
 	s.requireStopped(nodeA, nodeX, nodeZ, nodeSpare)
 	for _, node := range []ident.NodeID{nodeX, nodeZ} {
-		if s.cluster.GetNode(node).Discard() == nil {
-			t.Fatalf("node %d has discarded its data, although no side continues", node)
+		if s.cluster.GetNode(node).GetDisk().GetState().CheckDiscard() == nil || s.cluster.GetNode(node).Discard() == nil {
+			t.Fatalf("node %d permits the discard of its data, although no side continues", node)
 		}
 	}
 	s.recoverAt(nodeX)

@@ -288,14 +288,21 @@ func TestRenewedHoldSurvivesConnectionReset(t *testing.T) {
 }
 
 func TestSessionRenewedByOperationsSurvivesElection(t *testing.T) {
-	s := newScenario(t, withFixedPlacement)
-	handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
-	for range deadline/cohortPeriod + 2 {
-		s.runFor(cohortPeriod)
-		s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newPut(7)})
-	}
-	s.electSuccessor()
-	if err := s.tryCommitAfterCut(handle); err != nil {
-		t.Errorf("the commit after the election failed: %v", err)
+	for name, sendsRenewal := range map[string]bool{"only operations": false, "operations and one renewal": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withFixedPlacement)
+			handle := s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestBegin}).Handle
+			for range deadline/cohortPeriod + 2 {
+				s.runFor(cohortPeriod)
+				s.executeRequest(nodeA, protocol.Request{Kind: protocol.RequestAccess, Handle: handle, Shard: x.shard, Operation: x.newPut(7)})
+			}
+			if sendsRenewal {
+				s.executeRequest(nodeA, newRenewal(handle))
+			}
+			s.electSuccessor()
+			if err := s.tryCommitAfterCut(handle); err != nil {
+				t.Errorf("the commit after the election failed: %v", err)
+			}
+		})
 	}
 }

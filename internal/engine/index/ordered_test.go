@@ -67,6 +67,16 @@ func TestOrderedPageOfFrequentTermReadsFewPairs(t *testing.T) {
 	}
 }
 
+func TestUnorderedPageReadsFewPostings(t *testing.T) {
+	const recordCount, maxSeekCount = 4000, 400
+	f, set := newFixture(t, 1<<20), newTestSet("a")
+	f.writeCheckpoint(set, generateChanges(recordCount, "x"))
+	query := &protocol.Query{Index: "a", Term: "x", IsGlobal: true, Limit: 1, Order: protocol.OrderAny}
+	if keys, counting := f.readOrdered(set.FindIndex("a").NewReader(query), 1); len(keys) != 1 || counting.seekCount > maxSeekCount {
+		t.Errorf("the read has %d candidates after %d seeks, expected 1 after at most %d", len(keys), counting.seekCount, maxSeekCount)
+	}
+}
+
 // The candidates exceed the budget of a sort, and lie behind more records than one scan reads.
 func TestOrderedReadEndsWithinItsBudget(t *testing.T) {
 	const recordCount, scannedCount = 3000, 100
@@ -144,7 +154,8 @@ func TestScanEndNamesUncoveredRecord(t *testing.T) {
 
 func TestOrderedCandidatesAreCompleteBeyondOnePass(t *testing.T) {
 	f, set := newFixture(t, 1<<20), newTestSet("a")
-	const recordCount = 2*maxOrderedCandidates + 100
+	// The scan that precedes the sort takes several hundred records.
+	const recordCount = 2*maxOrderedCandidates + 2000
 	f.writeCheckpoint(set, generateChanges(recordCount, "x"))
 	for _, order := range keyOrders {
 		query := &protocol.Query{Index: "a", Term: "x", IsGlobal: true, Limit: 3, Order: order}

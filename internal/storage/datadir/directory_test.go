@@ -306,3 +306,22 @@ func TestCopyThatFillsTheDiskIsRemovedBeforeTheStoreOpens(t *testing.T) {
 	}))
 	storagetest.RequireNoError(t, openDirectory(t, "data", newOptions(fullDisk)).Close())
 }
+
+// fullSetAsideFS has no space for a pending replica. An errorfs would report each absent reserve as removed.
+type fullSetAsideFS struct{ vfs.FS }
+
+func (fs fullSetAsideFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(path, pendingReplicaName) {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.Create(path, category)
+}
+
+func TestSetAsideOnFullDiskLeavesNoCopy(t *testing.T) {
+	files := vfs.NewMem()
+	directory := openDirectory(t, "data", newOptions(fullSetAsideFS{files}))
+	err := directory.AddReplica(storage.SetAsideReplica{Group: 1}, []storage.KeyRange{{Lower: []byte("a"), Upper: []byte("z")}}, nil)
+	if _, statErr := files.Stat(directory.getSetAsidePath(pendingReplicaName)); !errors.Is(err, storage.ErrNoSpace) || statErr == nil {
+		t.Errorf("AddReplica returned %v, and the pending copy exists: %t; expected ErrNoSpace and no copy", err, statErr == nil)
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx"
+	"github.com/galloway-freight/fencetx/internal/dispatch"
+	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/virtualtime/virtualtest"
 	"github.com/galloway-freight/fencetx/test/library/fixture"
 )
@@ -35,6 +37,14 @@ func TestClientWaitsForLostTimestamp(t *testing.T) {
 			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 			defer cancel()
 			fixture.CheckCounters(ctx, t, client, map[fencetx.Key]int64{kept: 1, lost: fixture.Absent})
+			// The raised clock alone passes that check. A client of a cluster without that step needs the generation.
+			pool, err := dispatch.Dial(ctx, dispatch.Config{URLs: []string{c.GetURL(c.commandIndex)}, FailureTimeout: time.Second})
+			fixture.RequireNoError(t, err)
+			defer pool.Close()
+			handle := pool.Dispatch(ctx, protocol.Request{Kind: protocol.RequestBegin}).Handle
+			if response := pool.Dispatch(ctx, protocol.Request{Kind: protocol.RequestCommit, Handle: handle}); response.Generation != 1 {
+				t.Errorf("a commit has generation %d and the error %v, expected generation 1", response.Generation, response.Err)
+			}
 		})
 	}
 }
