@@ -501,6 +501,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A restore from S3 returned an older backup than the last one written to its URL](bug-prefix-hides-object.md)
 - [A token's rate limit aborted renewed holds](bug-rate-limit-aborts-renewed-holds.md)
 - [`recover` with a token of the cluster cancelled itself](bug-recover-cancels-own-token.md)
+- [`recover` relied on a node without disk space](bug-recover-relies-on-full-node.md)
 - [A new group stayed blank after a forced recovery](bug-recovery-misses-new-group.md)
 - [A recovery preferred a former voter's stale log](bug-recovery-prefers-stale-former-voter.md)
 - [A recovery's clock step could expire the whole feed](bug-recovery-step-expires-feed.md)
@@ -515,6 +516,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A recovery from a checkpoint without its state stopped the source's node](bug-salvage-without-state-stops-node.md)
 - [A saved timestamp skipped the commits after a forced recovery](bug-saved-timestamp-skips-new-commits.md)
 - [A second recovery from the same disk copies repeated timestamps](bug-second-recovery-repeats-timestamps.md)
+- [`status` did not report a snapshot that does not fit](bug-snapshot-without-space.md)
 - [A split during an outage of the destination lost the rest of that outage](bug-split-during-outage-loses-points.md)
 - [A repeated restore omitted the records of a shard that had split](bug-split-of-a-reopened-shard.md)
 - [A split with nothing to move ended all backups and exports](bug-split-with-nothing-to-move.md)

@@ -39,6 +39,24 @@ func TestSnapshotFillsTheDisk(t *testing.T) {
 	c.requireOneGeneration(3)
 }
 
+func TestSnapshotWithoutSpaceIsUnreported(t *testing.T) {
+	c := newClusterWithLaggingFollower(t)
+	hasSpace, g := false, c.getGroup(3)
+	g.host.config.HasSnapshotSpace = func(int) bool { return hasSpace }
+	isReported := func() bool { return g.host.GetStatus()[0].IsWaitingForSpace }
+	requireEqual(t, "IsWaitingForSpace before a transfer", isReported(), false)
+	c.waitUntil("the status has IsWaitingForSpace", isReported)
+	c.runFor(20 * time.Second)
+	requireEqual(t, "IsWaitingForSpace after 20 s", isReported(), true)
+	c.commitProposals(1, 1)
+	hasSpace = true
+	c.waitUntil("node 3 is current", func() bool { return c.getMachine(3).appliedCount == c.getMachine(1).appliedCount })
+	// The installed snapshot has taken the space.
+	hasSpace = false
+	requireEqual(t, "setup: the shortage has not expired", g.hasSpaceShortage(), true)
+	requireEqual(t, "IsWaitingForSpace of a current replica", isReported(), false)
+}
+
 func TestCopyWithoutSpaceStopsNode(t *testing.T) {
 	c := newClusterWithCompactedLog(t)
 	node := c.getNode(3)

@@ -41,6 +41,8 @@ type inboundSnapshot struct {
 type spaceShortage struct {
 	byteCount int
 	expiry    time.Duration
+	// lastIndex is that of the snapshot.
+	lastIndex uint64
 }
 
 // spaceShortageLifetime allows for a group whose data shrinks.
@@ -104,8 +106,7 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 			g.acknowledgeSnapshot(m, id, last)
 			return
 		}
-		mayFit := g.host.now >= g.spaceShortage.expiry || g.hasSnapshotSpace(g.spaceShortage.byteCount)
-		if number == 0 && id.isAfter(g.lastTransferID) && mayFit {
+		if number == 0 && id.isAfter(g.lastTransferID) && !g.hasSpaceShortage() {
 			g.discardInboundSnapshot()
 			g.inbound, g.lastTransferID = &inboundSnapshot{sender: m, id: id, last: last, isRepair: isRepair}, id
 		}
@@ -116,7 +117,8 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 	}
 	if s.installed == nil && !g.hasSnapshotSpace(int(s.receivedCount-s.durableCount+1)*len(chunk)) {
 		g.logger.Warn("the disk has no space for a snapshot", "received_bytes", s.receivedBytes)
-		g.spaceShortage = spaceShortage{byteCount: s.receivedBytes + s.receivedBytes/4 + len(chunk), expiry: g.host.now + spaceShortageLifetime}
+		g.spaceShortage = spaceShortage{byteCount: s.receivedBytes + s.receivedBytes/4 + len(chunk),
+			expiry: g.host.now + spaceShortageLifetime, lastIndex: last.Index}
 		g.discardInboundSnapshot()
 		return
 	}
@@ -129,6 +131,15 @@ func (g *group) handleSnapshotChunk(m *member, r *wire.Reader) {
 
 func (g *group) hasSnapshotSpace(byteCount int) bool {
 	return g.host.config.HasSnapshotSpace == nil || g.host.config.HasSnapshotSpace(byteCount)
+}
+
+func (g *group) hasSpaceShortage() bool {
+	return g.host.now < g.spaceShortage.expiry && !g.hasSnapshotSpace(g.spaceShortage.byteCount)
+}
+
+// isWaitingForSpace reports that the replica still needs a snapshot that did not fit, and accepts no other transfer.
+func (g *group) isWaitingForSpace() bool {
+	return g.inbound == nil && g.hasSpaceShortage() && (g.commitIndex < g.spaceShortage.lastIndex || g.isCheckpointDamaged())
 }
 
 func (g *group) writeChunk(chunk, firstKey, lastKey []byte, isFinal bool) {

@@ -49,6 +49,8 @@ type GroupStatus struct {
 	WaitingFor []ident.NodeID
 	// IsReceivingSnapshot reports that a snapshot transfer to this replica is in progress.
 	IsReceivingSnapshot bool
+	// IsWaitingForSpace reports that the replica needs a snapshot for which the disk has no space.
+	IsWaitingForSpace bool
 	// Damage describes the damage that the replica's peers have yet to repair, or is empty.
 	Damage string
 	// IsCheckpointDamaged is false if only the log is damaged.
@@ -87,7 +89,7 @@ func (h *Host) GetStatus() []GroupStatus {
 			MayLackEntries: g.mayLackEntries() || !g.hasEntries(),
 			HasBlankQuorum: !g.recovery.IsComplete() && g.hasBlankQuorum(),
 			WaitingFor:     g.getAwaitedMembers(), IsReceivingSnapshot: g.inbound != nil,
-			IsSetAsideDue: g.directoryEntry.IsSetAsideDue(),
+			IsSetAsideDue: g.directoryEntry.IsSetAsideDue(), IsWaitingForSpace: g.isWaitingForSpace(),
 		}
 	}
 	return statuses

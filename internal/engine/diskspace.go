@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 )
 
@@ -39,4 +40,9 @@ func (e *Engine) updateDiskSpace() {
 func (e *Engine) isShardFull(shard ident.GroupID) bool {
 	fullShards := e.fullShards.Load()
 	return fullShards != nil && slices.Contains(*fullShards, shard)
+}
+
+// ListWaitingForSpace returns the groups whose replicas need a snapshot for which the disk has no space.
+func (e *Engine) ListWaitingForSpace() []ident.GroupID {
+	return e.selectHostedGroups(func(status consensus.GroupStatus) bool { return status.IsWaitingForSpace })
 }

@@ -64,11 +64,16 @@ func (e *Engine) exportReplica(m *machine, visit ExportVisitor) error {
 }
 
 // ListSetAsideDue returns the groups whose replicas the node has yet to copy to Config.SetAside.
-func (e *Engine) ListSetAsideDue() (groups []ident.GroupID) {
+func (e *Engine) ListSetAsideDue() []ident.GroupID {
+	return e.selectHostedGroups(func(status consensus.GroupStatus) bool { return status.IsSetAsideDue })
+}
+
+// selectHostedGroups returns the groups whose replicas on this node satisfy matches.
+func (e *Engine) selectHostedGroups(matches func(consensus.GroupStatus) bool) (groups []ident.GroupID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, status := range e.host.GetStatus() {
-		if status.IsSetAsideDue {
+		if matches(status) {
 			groups = append(groups, status.Group)
 		}
 	}

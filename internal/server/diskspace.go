@@ -25,5 +25,9 @@ func (s *Server) listDiskProblems() (problems []string) {
 	if s.directory.Space.IsWaiting() {
 		problems = append(problems, s.config.Name+" has no disk space left, and its replicas wait; free or add space")
 	}
+	for _, group := range s.getEngine().ListWaitingForSpace() {
+		problems = append(problems, fmt.Sprintf("%s has no disk space for a copy of %s, without which its replica cannot catch up; free or add space",
+			s.config.Name, s.getGroupName(group)))
+	}
 	return problems
 }

@@ -81,6 +81,7 @@ func (s *Server) runRecoveryStep(ctx context.Context, step recovery.Step) (recov
 	if errors.Is(err, engine.ErrRestartRequired) && s.waitForRestart(ctx, run) == nil && s.run.Load() != run {
 		return s.runRecoveryStep(ctx, step)
 	}
+	report.IsOutOfSpace = s.directory.Space.IsWaiting()
 	if err != nil || step.Plan == nil || step.Plan.Generation == previous {
 		return report, err
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/galloway-freight/fencetx/internal/admin/adminv1"
@@ -13,6 +14,7 @@ import (
 	"github.com/galloway-freight/fencetx/internal/engine/gap"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
+	"github.com/galloway-freight/fencetx/internal/storage/diskspace"
 )
 
 // The plan has the highest number of groups and no token, so the node must read all of it and then refuse it.
@@ -35,4 +37,23 @@ func TestLargeRecoveryPlanFitsAdminRequest(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), generation.ErrRefused.Error()) {
 		t.Errorf("the error is %v, expected %v", err, generation.ErrRefused)
 	}
+}
+
+func TestRecoveryReportShowsWaitingWrite(t *testing.T) {
+	server := startServer(t, newLayout(t, false), 0)
+	checkReport := func(expected bool) {
+		report, err := server.runRecoveryStep(t.Context(), recovery.Step{})
+		if err != nil || report.IsOutOfSpace != expected {
+			t.Errorf("IsOutOfSpace = %t with the error %v, expected %t", report.IsOutOfSpace, err, expected)
+		}
+	}
+	space := server.directory.Space
+	checkNoError(t, space.RunWrite(server.config.DataDirectory, diskspace.PriorityData, func() error {
+		if !space.IsWaiting() {
+			return syscall.ENOSPC
+		}
+		checkReport(true)
+		return nil
+	}))
+	checkReport(false)
 }

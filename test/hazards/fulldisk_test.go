@@ -1,12 +1,14 @@
 package hazards
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/consensus"
 	"github.com/galloway-freight/fencetx/internal/engine/activity"
+	"github.com/galloway-freight/fencetx/internal/knownbug"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
 	"github.com/galloway-freight/fencetx/internal/simulation/harness"
@@ -90,4 +92,27 @@ func TestOneFullNodeStopsItsShard(t *testing.T) {
 	s.crashNode(nodeQ)
 	s.runFor(5 * time.Second)
 	s.requireNoNewData(record{shardX, "x3"}.newPut(1))
+}
+
+func TestRestartWaitsForStalledMember(t *testing.T) {
+	s, fillDisks := newFullDiskScenario(t)
+	s.cluster.GetNode(nodeQ).StallDisk(time.Hour)
+	fillDisks(nodeQ)
+	s.restartNode(nodeX)
+	hasRecovered := func() bool {
+		return slices.ContainsFunc(s.getStatus(nodeX).Groups, func(group consensus.GroupStatus) bool {
+			return group.Group == shardX && group.IsRecovered
+		})
+	}
+	var violation error
+	if !s.runUntil(15*time.Second, hasRecovered) {
+		violation = errors.New("the restarted replica has not recovered within 15 s, although two replicas have space")
+	}
+	knownbug.ExpectFailure(t, "restart-waits-for-stalled-member", violation)
+	s.cluster.GetNode(nodeQ).StallDisk(0)
+	fillDisks()
+	if !s.runUntil(15*time.Second, hasRecovered) {
+		t.Fatal("the restarted replica has not recovered within 15 s after the end of the stall")
+	}
+	s.commitWriter(x2)
 }

@@ -31,6 +31,8 @@ type Report struct {
 	WallTime time.Duration `json:",omitzero"`
 	// AwaitedNodes has the nodes whose evidence a leader on this node waits for.
 	AwaitedNodes []ident.NodeID `json:",omitempty"`
+	// IsOutOfSpace reports that a write of the node waits for disk space.
+	IsOutOfSpace bool `json:",omitzero"`
 	// Groups has each group that the node knows, in the order of their IDs. MergeReports omits some.
 	Groups []GroupReport
 }

@@ -167,12 +167,26 @@ func (c *command) checkLostNodes(reports, lostReports []Report) error {
 	return nil
 }
 
+// checkDiskSpace refuses a node whose writes wait. Its freeze could block, and no group could commit with it as one of two
+// voters. It also blocks restarted replicas, although their groups need no plan.
+func (c *command) checkDiskSpace(reports []Report) error {
+	nodes := listNodes(slices.DeleteFunc(slices.Clone(reports), func(report Report) bool { return !report.IsOutOfSpace }))
+	if len(nodes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no disk space is left on %s; free or add space there, or stop each such node and give it up with --lost %s",
+		c.formatNodes(nodes...), c.formatNodes(slices.Concat(c.request.Lost, nodes)...))
+}
+
 func (c *command) formatNodes(nodes ...ident.NodeID) string {
 	return strings.Join(c.layout.GetNodeNames(nodes), ",")
 }
 
 // startGeneration takes the reports of nodes that may be running. The plan that it applies comes from frozen ones.
 func (c *command) startGeneration(reports []Report) (Result, error) {
+	if err := c.checkDiskSpace(reports); err != nil {
+		return Result{}, err
+	}
 	preview, err := c.computePreview(reports)
 	needsRecovery := func(group GroupPlan) bool { return !group.IsOnlyUnverified }
 	if err != nil || !slices.ContainsFunc(preview.Groups, needsRecovery) && !slices.ContainsFunc(reports, c.isWaiting) {

@@ -132,6 +132,26 @@ func TestRunChecksLostNodes(t *testing.T) {
 	}
 }
 
+func TestRecoveryReliesOnFullNode(t *testing.T) {
+	// The group needs no plan for the loss of node d.
+	for expected, lost := range map[string]nodeList{"--lost a,b": {1}, "--lost d,b": {4}} {
+		state := newHealthyState()
+		state.lost = lost
+		c := newTestCluster(t, state)
+		c.reports[2].IsOutOfSpace = true
+		_, err := c.runCommand(Request{Lost: lost, AcceptsLoss: true})
+		if err == nil || !strings.HasPrefix(err.Error(), "no disk space is left on b;") || !strings.HasSuffix(err.Error(), expected) {
+			t.Fatalf("the error for the lost nodes %v is %v, expected one that names node b and %q", lost, err, expected)
+		}
+		c.requireActive(0)
+		delete(c.lifecycles, 2)
+		if _, err := c.runCommand(Request{Lost: append(lost, 2), AcceptsLoss: true}); err != nil {
+			t.Fatalf("the command with %s failed: %v", expected, err)
+		}
+		c.requireActive(1)
+	}
+}
+
 // No group has a lost member.
 func TestRunStartsGenerationOnlyIfNodesWait(t *testing.T) {
 	for name, test := range map[string]struct {
