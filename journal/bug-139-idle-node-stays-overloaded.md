@@ -20,6 +20,9 @@ The default `cache-bytes` has no lower bound any more.
 **Options not taken.** Moving records to compact the slabs would invalidate the references in slots, marks and lock holders. A freed slab is replaced by one shared empty slab instead, and new records fill the lowest slabs, so the others drain.
 Keeping a share of the flushed sets was dropped, because their size counts only the used part of each 64 KiB block.
 
+**Retained commits** were another case. At a limit of 128 MiB, 368,000 interactive commits left three idle nodes at 55 to 59%, with 60 MB in the coordinators' maps of outcomes.
+A queue of 32-byte entries with a hash index replaces each map. More coordinator replicas can still fill such a node (`retained-commits-fill-small-node`). Dropping outcomes under pressure was rejected, because it shortens their documented retention.
+
 **Cost.** Below 45%, one comparison for each eviction step. Above it, more reads from the store and more checkpoints.
 
 **Tests.** `TestCacheReleasesMemoryAfterBurst`, `TestRecordsMatchModelUnderChangingMemoryPressure`, `TestMemoryPressureExpeditesCheckpoints` and `TestCachesOfManyShardsFitTheMemoryLimit` fail without the fix.

@@ -12,8 +12,9 @@ import (
 // ExportState passes to visit each commit that a shard has yet to acknowledge, or that a client can still look up.
 func (c *Replica) ExportState(visit func(inspection.ExportedItem) error) error {
 	timestamps := map[ident.TransactionID]clock.Timestamp{}
-	for id, retained := range c.retained.byID {
-		timestamps[id] = retained.Timestamp
+	for offset := range c.retained.getCount() {
+		retained := c.retained.getCommit(offset)
+		timestamps[retained.ID] = retained.Timestamp
 	}
 	for _, queue := range c.undelivered.getQueues() {
 		for index := range queue.GetLength() {

@@ -220,8 +220,8 @@ func (c *Replica) BeginCheckpoint() (state [][]byte, changes iter.Seq[storage.Wr
 			putDecision(w, &commit, []ident.GroupID{ident.GroupID(shard)})
 		}
 	}
-	for index := range c.retained.order.GetLength() {
-		putRetained(w, c.retained.byID[*c.retained.order.Get(index)])
+	for offset := range c.retained.getCount() {
+		putRetained(w, c.retained.getCommit(offset))
 	}
 	changes = c.changes.BeginCheckpoint(w)
 	return [][]byte{w.Data}, changes

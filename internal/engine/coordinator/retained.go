@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galloway-freight/fencetx/internal/container"
+	"github.com/galloway-freight/fencetx/internal/container/hashindex"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/protocol/clock"
 	"github.com/galloway-freight/fencetx/internal/protocol/ident"
@@ -63,25 +64,72 @@ func readRetained(kind byte, r *wire.Reader) Retained {
 	return retained
 }
 
+// retainedEntry is a Retained without its nonces. Every replica keeps up to maxRetainedCount, so it is small.
+type retainedEntry struct {
+	id        ident.TransactionID
+	timestamp clock.Timestamp
+	secret    uint64
+}
+
+// numberMask makes the numbers of the entries wrap. A reference of the index is such a number plus 1.
+const numberMask = 1<<31 - 1
+
 type retainedCommits struct {
-	byID  map[ident.TransactionID]Retained
-	order container.Queue[ident.TransactionID]
+	// entries is in the order of the log, and its first element has the number firstNumber.
+	entries     container.Queue[retainedEntry]
+	firstNumber uint32
+	index       hashindex.Index
 	// forgotten is the highest ID that has been dropped. Above it, an absent ID did not commit.
 	forgotten ident.TransactionID
-	// nonceOrder has the elements of order that have nonces, and nonceCount is the number of those.
+	// nonces has the AbortedNonces that are not empty, and nil for Retained.HasDroppedNonces.
+	nonces map[ident.TransactionID][]uint64
+	// nonceOrder has the IDs of the entries that have nonces, and nonceCount is the number of those.
 	nonceOrder container.Queue[ident.TransactionID]
 	nonceCount int
 }
 
-func (c *retainedCommits) addCommit(retained Retained) {
-	if c.byID == nil {
-		c.byID = map[ident.TransactionID]Retained{}
+func hashRetainedID(id ident.TransactionID) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return uint32((uint64(id.Term)*multiplier + id.Sequence) * multiplier >> 32)
+}
+
+func (c *retainedCommits) getReference(offset int) uint32 {
+	return (c.firstNumber+uint32(offset))&numberMask + 1
+}
+
+func (c *retainedCommits) getOffset(reference uint32) int {
+	return int((reference - 1 - c.firstNumber) & numberMask)
+}
+
+func (c *retainedCommits) getCount() int { return c.entries.GetLength() }
+
+// getCommit returns the commit at offset from the oldest.
+func (c *retainedCommits) getCommit(offset int) Retained {
+	entry := c.entries.Get(offset)
+	nonces, hasNonces := c.nonces[entry.id]
+	return Retained{ID: entry.id, Timestamp: entry.timestamp, Secret: entry.secret, AbortedNonces: nonces, HasDroppedNonces: hasNonces && nonces == nil}
+}
+
+func (c *retainedCommits) findCommit(id ident.TransactionID) (retained Retained, exists bool) {
+	reference := c.index.Find(hashRetainedID(id), func(reference uint32) bool { return c.entries.Get(c.getOffset(reference)).id == id })
+	if reference == 0 {
+		return Retained{}, false
 	}
-	c.byID[retained.ID] = retained
-	c.order.Push(retained.ID)
+	return c.getCommit(c.getOffset(reference)), true
+}
+
+func (c *retainedCommits) addCommit(retained Retained) {
+	c.index.Insert(hashRetainedID(retained.ID), c.getReference(c.getCount()))
+	c.entries.Push(retainedEntry{id: retained.ID, timestamp: retained.Timestamp, secret: retained.Secret})
+	if c.nonces == nil {
+		c.nonces = map[ident.TransactionID][]uint64{}
+	}
 	if len(retained.AbortedNonces) > 0 {
+		c.nonces[retained.ID] = retained.AbortedNonces
 		c.nonceOrder.Push(retained.ID)
 		c.nonceCount += len(retained.AbortedNonces)
+	} else if retained.HasDroppedNonces {
+		c.nonces[retained.ID] = nil
 	}
 }
 
@@ -93,31 +141,32 @@ func (c *retainedCommits) trimNonces() {
 }
 
 func (c *retainedCommits) dropOldestNonces() {
-	retained := c.byID[c.nonceOrder.Pop()]
-	c.nonceCount -= len(retained.AbortedNonces)
-	retained.AbortedNonces, retained.HasDroppedNonces = nil, true
-	c.byID[retained.ID] = retained
+	id := c.nonceOrder.Pop()
+	c.nonceCount -= len(c.nonces[id])
+	c.nonces[id] = nil
 }
 
 // trimCommits drops the commits before cutoff. Replicas may have different cutoffs, because each has its own forgotten.
 func (c *retainedCommits) trimCommits(cutoff clock.Timestamp) {
-	for c.order.GetLength() > maxRetainedCount || c.nonceCount > maxRetainedNonceCount ||
-		(c.order.GetLength() > 0 && c.byID[*c.order.Get(0)].Timestamp < cutoff) {
-		id := c.order.Pop()
-		if len(c.byID[id].AbortedNonces) > 0 {
+	for c.getCount() > maxRetainedCount || c.nonceCount > maxRetainedNonceCount || (c.getCount() > 0 && c.entries.Get(0).timestamp < cutoff) {
+		id := c.entries.Pop().id
+		c.index.Delete(hashRetainedID(id), c.getReference(0))
+		c.firstNumber++
+		if len(c.nonces[id]) > 0 {
 			c.dropOldestNonces()
 		}
-		delete(c.byID, id)
+		delete(c.nonces, id)
 		if id.Compare(c.forgotten) > 0 {
 			c.forgotten = id
 		}
 	}
+	c.index.Shrink()
 }
 
 // FindOutcome returns the outcome of an interactive transaction that has no Entry. It is
 // OutcomeOpen for one of a later term, of which this leader knows nothing.
 func (l *Leader) FindOutcome(id ident.TransactionID) (protocol.Outcome, Retained) {
-	if retained, isCommitted := l.replica.retained.byID[id]; isCommitted {
+	if retained, isCommitted := l.replica.retained.findCommit(id); isCommitted {
 		return protocol.OutcomeCommitted, retained
 	}
 	return l.GetPresumedOutcome(id), Retained{}
