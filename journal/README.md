@@ -250,6 +250,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [A slow leader with one hold kept its coordinator in elections](bug-145-slow-owner-causes-endless-elections.md)
 - [`add-node` and the cluster waited for each other](bug-146-add-node-waits-for-its-node.md)
 - [`archive`, `list-bookings` and `free-windows` never finished over long round trips](bug-147-pages-exceed-deadline.md)
+- [Large requests cause elections](bug-148-large-requests-cause-elections.md)
 - [Overlapping holds starved slow retries](bug-149-slow-retry-starves.md)
 - [Bookings of three sold-out records starved](bug-149-three-scarce-records.md)
 - [`recover` skipped its acceptance beside a waiting `topology` command](bug-15-recover-during-topology-command.md)

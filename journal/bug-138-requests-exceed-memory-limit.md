@@ -28,6 +28,8 @@ A factor of 3 for growing lists gave peaks of up to 912 MiB in the first case, a
 A model-labelled tester then found that refused sessions waited for each other without end: each repeated its operation, which renewed it and kept its reservation.
 A session now aborts with `conflict` after 1.5 s of refusals plus a quarter of its age, so the oldest goes on (`TestRefusedSessionsWaitForEachOther`).
 
+That tester also found the protobuf estimate quadratic in nested groups, because it measured each group before it entered it. It now reads each byte once (`TestEstimateSkipsGroupsInPlaceOfMessages`).
+
 **Options not taken.** A fixed limit on the elements of an input would refuse inputs that a large node handles. One size for all elements of a type would overcharge a long list of numbers beside a short list of large structs.
 Pacing the commits would hold their locks and delay snapshots.
 

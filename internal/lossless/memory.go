@@ -156,30 +156,43 @@ func NewProtoEstimator[T any]() MemoryEstimator {
 	getDescriptor := sync.OnceValue(func() protoreflect.MessageDescriptor {
 		return reflect.New(dereferenceType(reflect.TypeFor[T]())).Interface().(proto.Message).ProtoReflect().Descriptor()
 	})
-	return func(data []byte, _ bool, _ int64) int64 { return estimateMessage(data, getDescriptor(), 0) }
+	return func(data []byte, _ bool, _ int64) int64 {
+		byteCount, _ := estimateMessage(data, getDescriptor(), 0)
+		return byteCount
+	}
 }
 
-func estimateMessage(data []byte, descriptor protoreflect.MessageDescriptor, depth int) int64 {
-	byteCount := int64(messageBytes + messageFieldBytes*descriptor.Fields().Len())
+// estimateMessage reads each byte once, up to the end of data or of a group. rest follows that group.
+func estimateMessage(data []byte, descriptor protoreflect.MessageDescriptor, depth int) (byteCount int64, rest []byte) {
+	byteCount = int64(messageBytes + messageFieldBytes*descriptor.Fields().Len())
 	for len(data) > 0 && depth <= maxEstimatedDepth {
-		number, wireType, length := protowire.ConsumeField(data)
+		number, wireType, length := protowire.ConsumeTag(data)
 		if length < 0 {
 			break
 		}
-		_, _, tagLength := protowire.ConsumeTag(data)
-		content := data[tagLength:length]
-		if data = data[length:]; wireType == protowire.BytesType {
-			content, _ = protowire.ConsumeBytes(content)
+		if data = data[length:]; wireType == protowire.EndGroupType {
+			return byteCount, data
 		}
-		field := descriptor.Fields().ByNumber(number)
+		field, nestedBytes := descriptor.Fields().ByNumber(number), int64(0)
 		if field != nil && field.Cardinality() == protoreflect.Repeated {
 			byteCount += messageFieldBytes * growthFactor
 		}
-		if field != nil && field.Message() != nil {
-			byteCount += estimateMessage(content, field.Message(), depth+1)
-		} else if field != nil && field.IsPacked() {
-			byteCount += 8 * int64(len(content))
+		if field != nil && field.Kind() == protoreflect.GroupKind && wireType == protowire.StartGroupType {
+			nestedBytes, data = estimateMessage(data, field.Message(), depth+1)
+			byteCount += nestedBytes
+			continue
 		}
+		if length = protowire.ConsumeFieldValue(number, wireType, data); length < 0 {
+			break
+		}
+		if field != nil && wireType == protowire.BytesType {
+			if content, _ := protowire.ConsumeBytes(data); field.Message() != nil {
+				nestedBytes, _ = estimateMessage(content, field.Message(), depth+1)
+			} else if field.IsPacked() {
+				nestedBytes = 8 * int64(len(content))
+			}
+		}
+		byteCount, data = byteCount+nestedBytes, data[length:]
 	}
-	return byteCount
+	return byteCount, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/structpb"
 )
 
@@ -80,6 +81,22 @@ func TestEstimateFollowsDecodedSizeOfProtobuf(t *testing.T) {
 		}
 		return &list
 	}))
+}
+
+// The decoder skips a group in the place of a message. A pass over its content at each depth would take quadratic time.
+func TestEstimateSkipsGroupsInPlaceOfMessages(t *testing.T) {
+	const depth, valuesField, listField = 2000, 1, 6
+	var data []byte
+	for range depth {
+		data = protowire.AppendTag(protowire.AppendTag(data, listField, protowire.StartGroupType), valuesField, protowire.StartGroupType)
+	}
+	for range depth {
+		data = protowire.AppendTag(protowire.AppendTag(data, valuesField, protowire.EndGroupType), listField, protowire.EndGroupType)
+	}
+	estimate := NewProtoEstimator[structpb.Value]()
+	if actual, expected := estimate(data, false, 0), estimate(nil, false, 0); actual != expected {
+		t.Errorf("the estimate is %d, expected the %d of an empty message", actual, expected)
+	}
 }
 
 func FuzzEstimateAcceptsAnyInput(f *testing.F) {
