@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,8 +30,6 @@ type clusterView struct {
 	layout      *topology.Topology
 	// homeSite is Config.HomeSite, or else the site of the first node that answered.
 	homeSite string
-	// memberURLs has the URL of each node that this or an earlier description has listed, by its name.
-	memberURLs map[string]string
 	// endpoints is in order of preference.
 	endpoints []*endpoint
 	// firstRemoteIndex, unless 0, is that of the first endpoint that is neither at the home site nor preferred by Config.URLs.
@@ -74,11 +71,15 @@ func (p *Pool) updateView(description *rpc.DescribeClusterResponse) error {
 	if err != nil {
 		return txerror.New(txerror.Internal, "description of cluster %q is invalid: %v", description.ClusterId, err)
 	}
-	next := &clusterView{description: description, layout: layout, homeSite: previous.homeSite, endpoints: previous.endpoints, memberURLs: previous.memberURLs}
+	next := &clusterView{description: description, layout: layout, homeSite: previous.homeSite, endpoints: previous.endpoints}
 	if !p.config.DisableDiscovery {
-		if err := p.discoverEndpoints(next); err != nil {
-			return err
-		}
+		err = p.discoverEndpoints(next)
+	} else if urls := next.excludeRemovedNodes(p.config.URLs); len(urls) > 0 {
+		// Without another URL, the client could not learn that a new member has taken the address.
+		next.endpoints, err = p.newEndpoints(urls, next.endpoints)
+	}
+	if err != nil {
+		return err
 	}
 	p.view.Store(next)
 	return nil
@@ -116,24 +117,12 @@ func (p *Pool) discoverEndpoints(view *clusterView) (err error) {
 	return err
 }
 
-// excludeRemovedNodes updates v.memberURLs, and returns urls without those of former members. Their certificates
-// stay valid, so a connection would send them the token.
+// excludeRemovedNodes returns urls without those of former members. Their certificates stay valid, so a connection would
+// send them the token.
 func (v *clusterView) excludeRemovedNodes(urls []string) []string {
-	formerURLs, currentURLs := maps.Clone(v.memberURLs), map[string]bool{}
-	v.memberURLs = maps.Collect(maps.All(formerURLs))
-	for _, site := range v.description.Sites {
-		for _, node := range site.Nodes {
-			delete(formerURLs, node.Name)
-			v.memberURLs[node.Name], currentURLs[node.Url] = node.Url, true
-		}
-	}
-	urls = slices.Clone(urls)
-	for _, former := range formerURLs {
-		urls = slices.DeleteFunc(urls, func(url string) bool {
-			return !currentURLs[former] && strings.EqualFold(strings.TrimRight(url, "/"), former)
-		})
-	}
-	return urls
+	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool {
+		return slices.ContainsFunc(v.description.RemovedUrls, func(removed string) bool { return strings.EqualFold(strings.TrimRight(url, "/"), removed) })
+	})
 }
 
 // newEndpoints returns an endpoint for each distinct URL, taken from existing if it is there.

@@ -8,13 +8,22 @@ import (
 )
 
 func TestConfiguredURLOfARemovedNodeIsNotUsed(t *testing.T) {
-	p := &Pool{config: Config{URLs: []string{"https://first:7400/", "https://balancer:7400"}}}
+	for _, disablesDiscovery := range []bool{false, true} {
+		checkRemovedURL(t, &Pool{config: Config{URLs: []string{"https://first:7400/", "https://balancer:7400"}, DisableDiscovery: disablesDiscovery}})
+	}
+}
+
+// checkRemovedURL starts after a removal, so the client has never seen that node as a member.
+func checkRemovedURL(t *testing.T, p *Pool) {
 	p.view.Store(&clusterView{})
 	for version, step := range []struct {
 		name, host string
 		isExpected bool
-	}{{"original", "first", true}, {"replacement", "other", false}, {"replacement", "other", false}, {"successor", "first", true}} {
+	}{{"replacement", "other", false}, {"successor", "first", true}, {"last", "other", false}, {"last", "other", false}} {
 		description := &rpc.DescribeClusterResponse{Version: uint32(version)}
+		if !step.isExpected {
+			description.RemovedUrls = []string{"https://first:7400"}
+		}
 		for index, node := range []*rpc.Node{{Name: step.name, Url: "https://" + step.host + ":7400"},
 			{Name: "b", Url: "https://b"}, {Name: "c", Url: "https://c"}} {
 			description.Sites = append(description.Sites, &rpc.Site{Name: "abc"[index : index+1], ShardCount: 1, CoordinatorCount: 1, Nodes: []*rpc.Node{node}})

@@ -275,8 +275,10 @@ type DescribeClusterResponse struct {
 	// The added sites and groups and the moves of records, in order and in an internal encoding. The Go client derives its
 	// shard map from them. Other clients need no map, because the node locates their keys.
 	ShardMapChanges []byte `protobuf:"bytes,6,opt,name=shard_map_changes,json=shardMapChanges,proto3" json:"shard_map_changes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The URLs of removed nodes that no member has now. Their certificates stay valid, so send no token there.
+	RemovedUrls   []string `protobuf:"bytes,7,rep,name=removed_urls,json=removedUrls,proto3" json:"removed_urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeClusterResponse) Reset() {
@@ -347,6 +349,13 @@ func (x *DescribeClusterResponse) GetInstance() *Instance {
 func (x *DescribeClusterResponse) GetShardMapChanges() []byte {
 	if x != nil {
 		return x.ShardMapChanges
+	}
+	return nil
+}
+
+func (x *DescribeClusterResponse) GetRemovedUrls() []string {
+	if x != nil {
+		return x.RemovedUrls
 	}
 	return nil
 }
@@ -3697,7 +3706,7 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fH\x00R\x04data\x12\x1a\n" +
 	"\acounter\x18\x02 \x01(\x03H\x00R\acounterB\x06\n" +
 	"\x04kind\"\x18\n" +
-	"\x16DescribeClusterRequest\"\xf5\x01\n" +
+	"\x16DescribeClusterRequest\"\x98\x02\n" +
 	"\x17DescribeClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1b\n" +
@@ -3705,7 +3714,8 @@ const file_fencetx_v1_transaction_proto_rawDesc = "" +
 	"\x05sites\x18\x03 \x03(\v2\x10.fencetx.v1.SiteR\x05sites\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x120\n" +
 	"\binstance\x18\x05 \x01(\v2\x14.fencetx.v1.InstanceR\binstance\x12*\n" +
-	"\x11shard_map_changes\x18\x06 \x01(\fR\x0fshardMapChanges\"D\n" +
+	"\x11shard_map_changes\x18\x06 \x01(\fR\x0fshardMapChanges\x12!\n" +
+	"\fremoved_urls\x18\a \x03(\tR\vremovedUrls\"D\n" +
 	"\bInstance\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\"\xd0\x01\n" +

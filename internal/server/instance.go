@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/galloway-freight/fencetx/internal/cluster/topology"
 	"github.com/galloway-freight/fencetx/internal/protocol"
 	"github.com/galloway-freight/fencetx/internal/rpc"
 	"github.com/galloway-freight/fencetx/txerror"
@@ -14,6 +15,19 @@ const instanceHeader, anyInstance = "Fencetx-Instance", "0"
 
 // generationHeader has the decimal counter of the node's generation, in each response that has instanceHeader.
 const generationHeader = "Fencetx-Generation"
+
+// membershipHeader joins those once the cluster has a removed node. Its number grows with each addition and removal of a
+// node, and so tells a client when to read the removed_urls of DescribeCluster.
+const membershipHeader = "Fencetx-Membership"
+
+// publishMembership sets the value of membershipHeader.
+func (s *Server) publishMembership(layout *topology.Topology) {
+	var version int
+	if removedCount := len(layout.Nodes) - len(layout.ListMembers()); removedCount > 0 {
+		version = len(layout.Nodes) + removedCount
+	}
+	s.membershipVersion.Store(uint64(version))
+}
 
 // addGeneration returns a done that sets protocol.Response.Generation.
 func (s *Server) addGeneration(kind protocol.RequestKind, done func(protocol.Response)) func(protocol.Response) {
@@ -52,5 +66,8 @@ func (s *Server) checkInstance(writer http.ResponseWriter, request *http.Request
 	}
 	writer.Header().Set(instanceHeader, actual)
 	writer.Header().Set(generationHeader, strconv.FormatUint(s.lifecycle.GetState().Generation.Counter, 10))
+	if version := s.membershipVersion.Load(); version > 0 {
+		writer.Header().Set(membershipHeader, strconv.FormatUint(version, 10))
+	}
 	return nil
 }

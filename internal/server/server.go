@@ -69,16 +69,17 @@ const (
 
 // Server is a running node. Its methods are safe for concurrent use.
 type Server struct {
-	config           *config.Node
-	logger           *slog.Logger
-	logWriter        *telemetry.LogWriter
-	clock            *faultClock
-	directory        *datadir.Directory
-	lifecycle        *generation.Lifecycle
-	bootstrapProcess *bootstrap.Process
-	instance         atomic.Pointer[rpc.Instance]
-	transport        *transport.Transport
-	monitor          *admin.Monitor
+	config            *config.Node
+	logger            *slog.Logger
+	logWriter         *telemetry.LogWriter
+	clock             *faultClock
+	directory         *datadir.Directory
+	lifecycle         *generation.Lifecycle
+	bootstrapProcess  *bootstrap.Process
+	instance          atomic.Pointer[rpc.Instance]
+	membershipVersion atomic.Uint64
+	transport         *transport.Transport
+	monitor           *admin.Monitor
 
 	run atomic.Pointer[engineRun]
 	// engineConfig has the fields that all runs share.

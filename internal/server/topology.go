@@ -30,6 +30,7 @@ const controllerTimeout = 6 * time.Second
 func (s *Server) handleTopology(next *topology.Topology) {
 	knownCount := min(len(s.GetTopology().Nodes), len(next.Nodes))
 	s.config.Live.SetTopology(next)
+	s.publishMembership(next)
 	for _, node := range next.Nodes[knownCount:] {
 		if err := s.transport.AddPeer(node.ID, s.describePeer(node.ID)); err != nil {
 			s.peerConflict = fmt.Errorf("the discarded generation had added another node, so restart this one: %w", err)

@@ -1,6 +1,8 @@
 package deployment_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -123,6 +125,7 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	d.runTopology(1, 0, "remove-node", "node-0")
 	checkResponse(t, http.StatusUnauthorized, peerClient, d.getURL(1)+"/metrics", "")
 	d.waitUntilHealthy(1, 3)
+	checkRemovalIsPublished(d, 1, d.getURL(0))
 	if output := d.runTopology(index, 0, "show"); strings.Contains(output, "node-0") {
 		t.Errorf("node-0 still has a replica:\n%s", output)
 	}
@@ -158,6 +161,20 @@ func TestFailedMachineIsReplaced(t *testing.T) {
 	d.signalNode(2, syscall.SIGKILL)
 	processtest.RequireNoError(t, l.runBooking(processtest.NewWaitContext(t), client, 2))
 	l.checkState(client)
+}
+
+// checkRemovalIsPublished requires that the node index tells its clients of the one removed node.
+func checkRemovalIsPublished(d *deployment, index int, removedURL string) {
+	request, err := http.NewRequest(http.MethodPost, d.getURL(index)+transactionPath+"DescribeCluster", strings.NewReader("{}"))
+	processtest.RequireNoError(d.t, err)
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Fencetx-Instance": {"0"}}
+	response, err := d.newHTTPClient("application").Do(request)
+	processtest.RequireNoError(d.t, err)
+	var description struct{ RemovedURLs []string }
+	processtest.RequireNoError(d.t, errors.Join(json.NewDecoder(response.Body).Decode(&description), response.Body.Close()))
+	if header := response.Header.Get("Fencetx-Membership"); header == "" || !slices.Equal(description.RemovedURLs, []string{removedURL}) {
+		d.t.Errorf("the removed URLs are %q with the header %q, expected %s", description.RemovedURLs, header, removedURL)
+	}
 }
 
 func TestAddedSiteTakesBookingsFromAConnectedClientAndIsInItsSnapshots(t *testing.T) {

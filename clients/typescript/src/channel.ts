@@ -5,7 +5,7 @@ import { loadCredentials, type CredentialOptions } from "./credentials.js";
 import { Endpoint, type Attempt } from "./endpoint.js";
 import { FencetxError, isFencetxError, timeoutReason } from "./errors.js";
 import { KeepAliveResponseSchema, QuoteRequestSchema } from "./gen/fencetx/freight/v1/freight_pb.js";
-import { Outcome, RenewResponseSchema, SnapshotSchema } from "./gen/fencetx/v1/transaction_pb.js";
+import { Outcome, RenewResponseSchema, SnapshotSchema, TransactionService } from "./gen/fencetx/v1/transaction_pb.js";
 import { copyRequest } from "./validation.js";
 
 /** ClientOptions describe how to reach a cluster. */
@@ -22,6 +22,9 @@ export interface ClientOptions extends CredentialOptions {
 const instanceHeader = "Fencetx-Instance";
 const anyInstance = "0";
 const generationHeader = "Fencetx-Generation";
+/** A cluster with a removed node sends a number that grows with each addition and removal. */
+const membershipHeader = "Fencetx-Membership";
+const describeTimeoutMs = 10_000;
 const mayRepeatHeader = "Fencetx-May-Repeat";
 /** A larger burst in one task of the event loop would delay pings and renewals. */
 const maxStartsPerTask = 64;
@@ -62,6 +65,10 @@ export class Channel {
   #generation = 0;
   /** That of the first successful response. Timestamps and handles are valid only there. */
   #instance: string | null = null;
+  /** The origins of removed nodes, as of the value #membership of membershipHeader. */
+  #removedOrigins = new Set<string>();
+  #membership = 0;
+  #isReadingMembership = false;
 
   constructor({ urls, failureTimeoutMs = 2000, proxyMayRepeat, token, tokenFile, caFile }: ClientOptions) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
@@ -75,7 +82,7 @@ export class Channel {
     }
     const targets = urls.map((url) => [url, url.startsWith("https:") ? loadCredentials({ token, tokenFile, caFile }) : {}] as const);
     const createEndpoints = () => {
-      const listOthers = (index: number) => (this.#isClosed ? [] : sortByPreference(endpoints.toSpliced(index, 1)));
+      const listOthers = (index: number) => (this.#isClosed ? [] : sortByPreference(this.#excludeRemovedNodes(endpoints).filter((other) => other !== endpoints[index])));
       const endpoints: Endpoint[] = targets.map((target, index) => new Endpoint(...target, failureTimeoutMs, () => listOthers(index)));
       return endpoints;
     };
@@ -108,7 +115,7 @@ export class Channel {
     }
     const now = performance.now();
     this.#checkActive(attempt);
-    const endpoints = sortByPreference(attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints);
+    const endpoints = sortByPreference(this.#excludeRemovedNodes(attempt.usesSpareConnection ? this.#spareEndpoints : this.#endpoints));
     const getRemainingAttempt = () => ({ ...attempt, timeoutMs: Math.max(Math.ceil(attempt.timeoutMs - (performance.now() - now)), 1) });
     let lastError: unknown;
     for (const endpoint of endpoints) {
@@ -132,6 +139,7 @@ export class Channel {
         const response = await endpoint.sendRequest(transport, method, request, { ...getRemainingAttempt(), headers });
         this.#instance ??= response.header.get(instanceHeader);
         this.#setGeneration(Number(response.header.get(generationHeader) ?? this.#generation));
+        this.#followMembership(endpoint, response.header);
         if (hasUnreachableCoordinator(response.message)) {
           endpoint.startBackoff();
         }
@@ -139,6 +147,9 @@ export class Channel {
       } catch (error) {
         // A node that a recovery has left out refuses requests with its earlier generation.
         this.#setGeneration(Math.max(this.#generation, error instanceof FencetxError ? Number(error.metadata.get(generationHeader)) : 0));
+        if (error instanceof FencetxError) {
+          this.#followMembership(endpoint, error.metadata);
+        }
         const remainingMs = Math.ceil(attempt.timeoutMs - (performance.now() - now));
         if (request !== original && this.#generation > generation && remainingMs > 0) {
           return this.sendRequest(method, original, { ...attempt, timeoutMs: remainingMs }, sendProxied);
@@ -179,7 +190,37 @@ export class Channel {
     if (generation !== this.#generation && Number.isSafeInteger(generation)) {
       this.#generation = generation;
       this.#latestTimestamp = 0n;
+      // A forced recovery can lose a change of the members.
+      this.#membership = 0;
     }
+  }
+
+  /**
+   * #excludeRemovedNodes keeps the token from a removed node, whose certificate stays valid. It returns all endpoints if no
+   * other remains, because the client could not learn that a new member has taken an address.
+   */
+  #excludeRemovedNodes(endpoints: Endpoint[]): Endpoint[] {
+    const members = this.#removedOrigins.size === 0 ? endpoints : endpoints.filter(({ origin }) => !this.#removedOrigins.has(origin));
+    return members.length > 0 ? members : endpoints;
+  }
+
+  /** #followMembership reads the removed nodes from endpoint in the background, if its response header has news of them. */
+  #followMembership(endpoint: Endpoint, header: Headers): void {
+    const membership = Number(header.get(membershipHeader));
+    if (membership > this.#membership && !this.#isReadingMembership && !this.#isClosed && this.#endpoints.length > 1) {
+      this.#isReadingMembership = true;
+      // After a failure, the next response starts another attempt.
+      void this.#readRemovedNodes(endpoint, membership).catch(() => {}).finally(() => (this.#isReadingMembership = false));
+    }
+  }
+
+  async #readRemovedNodes(endpoint: Endpoint, membership: number): Promise<void> {
+    const attempt = { timeoutMs: describeTimeoutMs, headers: { [instanceHeader]: this.#instance ?? anyInstance } };
+    const connection = await endpoint.acquireConnection(attempt);
+    this.#checkActive(attempt);
+    const { message } = await endpoint.sendRequest(connection, TransactionService.method.describeCluster, {}, attempt);
+    this.#removedOrigins = new Set(message.removedUrls.map((url) => new URL(url).origin));
+    this.#membership = membership;
   }
 
   /** #scheduleStart returns undefined if a request may start in the current task, and otherwise a promise of its start. */

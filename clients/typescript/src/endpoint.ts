@@ -41,6 +41,8 @@ export interface Attempt {
 /** Endpoint is the client port of one node. */
 export class Endpoint {
   readonly url: string;
+  /** The scheme, host and port of url, in their normal form. */
+  readonly origin: string;
   readonly #credentials: Credentials;
   readonly #pingIntervalMs: number;
   readonly #pingTimeoutMs: number;
@@ -57,6 +59,7 @@ export class Endpoint {
   constructor(url: string, credentials: Credentials, failureTimeoutMs: number, listSubstitutes: () => Endpoint[]) {
     this.#silenceWatch = new SilenceWatch(listSubstitutes, () => this.startBackoff());
     this.url = url;
+    this.origin = new URL(url).origin;
     this.#credentials = credentials;
     this.#pingIntervalMs = failureTimeoutMs / 4;
     this.#pingTimeoutMs = failureTimeoutMs - this.#pingIntervalMs;

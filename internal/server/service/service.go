@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -168,6 +169,18 @@ func (s *Service) getDescription() *rpc.DescribeClusterResponse {
 	return cached.message
 }
 
+func listRemovedURLs(source *config.Cluster) (urls []string) {
+	isMemberURL := map[string]bool{}
+	for _, node := range source.GetTopology().Nodes {
+		if url := source.GetMember(node.ID).GetClientURL(); node.IsRemoved {
+			urls = append(urls, url)
+		} else {
+			isMemberURL[url] = true
+		}
+	}
+	return slices.DeleteFunc(urls, func(url string) bool { return isMemberURL[url] })
+}
+
 func describeCluster(source *config.Cluster, nodeName string) *rpc.DescribeClusterResponse {
 	layout := source.GetTopology()
 	cluster := &rpc.DescribeClusterResponse{ClusterId: source.ID, NodeName: nodeName, ShardMapChanges: topologyrecord.EncodeChanges(layout.ListMapChanges())}
@@ -177,6 +190,7 @@ func describeCluster(source *config.Cluster, nodeName string) *rpc.DescribeClust
 			cluster.Version++
 		}
 	}
+	cluster.RemovedUrls = listRemovedURLs(source)
 	leadsCoordinator := map[ident.NodeID]bool{}
 	for index := range layout.Groups {
 		if group := &layout.Groups[index]; group.Role == topology.RoleCoordinator {
