@@ -28,6 +28,8 @@ const (
 	minSampleInterval, maxSampleInterval = 5 * time.Millisecond, time.Second
 	// A call is a suspect from 1/suspectDivisor of the memory limit. A stack has the same bound.
 	suspectDivisor = 4
+	// The stack of an allocation site below 1/negligibleDivisor of that is not resolved, which would take most of a search.
+	negligibleDivisor = 256
 	// defaultMaxStackBytes is the runtime's own bound.
 	defaultMaxStackBytes = 1_000_000_000
 	modulePath           = "github.com/galloway-freight/fencetx"
@@ -126,7 +128,9 @@ func findHeapOwners(minBytes uint64) (owners []string) {
 		// The runtime samples an object with a probability that depends on its size.
 		objectBytes := float64(record.InUseBytes()) / float64(record.InUseObjects())
 		byteCount := float64(record.InUseBytes()) / -math.Expm1(-objectBytes/float64(runtime.MemProfileRate))
-		totalBytes += byteCount
+		if totalBytes += byteCount; byteCount < float64(minBytes)/negligibleDivisor {
+			continue
+		}
 		var functions []string
 		for frames, hasMore := runtime.CallersFrames(record.Stack()), true; hasMore; {
 			var frame runtime.Frame
