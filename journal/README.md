@@ -234,6 +234,7 @@ One entry for each bug or suspected bug: how it showed, its cause, its fix and i
 - [B133: a viewer caused elections, and callers got rights and reserves of others](bug-133-viewer-and-foreign-rights.md)
 - [An invalid clients file kept a revoked token, and `status` passed](bug-134-invalid-clients-file.md)
 - [B134: a revoked token stayed valid at a node with an old file](bug-134-old-clients-file.md)
+- [B134: clients failed over to a removed node](bug-134-removed-node-gets-tokens.md)
 - [B135: one request or timer crashes node after node](bug-135-crashing-procedure.md)
 - [B135: crashes that the monitor did not report](bug-135-other-crashes.md)
 - [B136: a slow or looping index function stops every node](bug-136-index-function-stalls-node.md)

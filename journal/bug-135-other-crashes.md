@@ -5,7 +5,7 @@ The [first fix](bug-135-crashing-procedure.md) left four cases, which a model-la
 ## An index function
 
 It had no labels. It now gets those of a procedure, with the hash of the record as the input, and a refusal is a panic that the index already contains. A change of the record ends the failure.
-A label for the whole index would cost nothing for each record, but one bad record would then mark every later one as failed. The cost is 0.7 µs for each call, except for freight's indexes.
+A label for the whole index would cost nothing for each record, but one bad record would then mark every later one as failed. The cost is 0.9 µs and 7 allocations for each call, as for a procedure, except for freight's indexes.
 
 ## A node from `node.Start`
 
@@ -16,7 +16,11 @@ so an earlier `debug.SetCrashOutput` is replaced, and a later one wins. A librar
 
 The kernel's kill looks like an operator's, so no kill may blame a call. The node instead panics with the labels of the call just before the kill, which the monitor reports like any crash.
 Heap profiles have no labels, so the node joins two profiles: the outermost application function of a labelled goroutine must have allocated most of the live heap, and the process must have grown by a quarter
-of its limit during that call. If two inputs qualify, it blames neither. A stack's default bound of 1 GB was above many limits, so a recursion was killed before it overflowed; the bound is now a quarter of the limit.
+of its limit during that call. If two calls qualify, it blames neither. A stack's default bound of 1 GB was above many limits, so a recursion was killed before it overflowed; the bound is now a quarter of the limit.
+
+The first version charged a function's memory to its only running *input*. A model-labelled check showed that 26 ordinary calls with equal inputs then crashed a node, and were refused for good.
+One long call beside short ones that fill a cache had the same fault. Each call now has a number, and runs below one of eight functions that the number selects, so the heap profile spreads the memory of many calls over eight stacks.
+Memory that a call allocates on another goroutine has no such frame, and blames nobody.
 
 With a threshold of 537 MB, these were the resident bytes at the panic, on a busy machine:
 

@@ -24,6 +24,7 @@ const (
 	ReasonProcedureCrashed = "procedure_crashed"
 	procedureLabel         = "fencetx.procedure"
 	inputLabel             = "fencetx.input"
+	callLabel              = "fencetx.call"
 	residentLabel          = "fencetx.resident"
 	maxLineBytes           = 16 << 10
 	// indexPrefix and the name of an index stand for its function in Report.Procedure. No wrapped procedure has that prefix.
@@ -48,7 +49,7 @@ func findLabel(text, key string) string {
 	return ""
 }
 
-// isProjectCode selects the procedures and indexes that get no labels, which cost four allocations for each call. They
+// isProjectCode selects the procedures and indexes that get no labels, which cost about a microsecond for each call. They
 // neither start goroutines nor recurse.
 func isProjectCode(name string) bool {
 	return strings.HasPrefix(name, "fencetx.") || strings.HasPrefix(name, "freight.")
@@ -62,9 +63,13 @@ func describeCode(procedure string) string {
 	return fmt.Sprintf("procedure %q", procedure)
 }
 
-func setLabels(procedure string, inputHash uint64) {
-	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(),
-		pprof.Labels(inputLabel, strconv.FormatUint(inputHash, 16), procedureLabel, procedure, residentLabel, getResidentLabelValue())))
+// runWithLabels calls run as one call of procedure.
+func runWithLabels(procedure string, inputHash uint64, run func()) {
+	callNumber := callCount.Add(1)
+	defer goroutine.SetLabels(goroutine.GetLabels())
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(callLabel, strconv.FormatUint(callNumber, 16),
+		inputLabel, strconv.FormatUint(inputHash, 16), procedureLabel, procedure, residentLabel, getResidentLabelValue())))
+	getSlotFunction(callNumber)(run)
 }
 
 // parseLabels sets only Procedure and InputHash.
@@ -84,9 +89,12 @@ func (l *List) WrapProcedure(name string, procedure activity.Procedure) activity
 		if message := l.findRefusal(name, inputHash); message != "" {
 			return nil, &txerror.Error{Code: txerror.Internal, Reason: ReasonProcedureCrashed, Message: message}
 		}
-		defer goroutine.SetLabels(goroutine.GetLabels())
-		setLabels(name, inputHash)
-		return procedure(a, arguments)
+		var result struct {
+			output []byte
+			err    error
+		}
+		runWithLabels(name, inputHash, func() { result.output, result.err = procedure(a, arguments) })
+		return result.output, result.err
 	}
 }
 
@@ -101,9 +109,7 @@ func (l *List) WrapIndex(definition protocol.IndexDefinition) protocol.IndexDefi
 		if message := l.findRefusal(procedure, inputHash); message != "" {
 			panic(message)
 		}
-		defer goroutine.SetLabels(goroutine.GetLabels())
-		setLabels(procedure, inputHash)
-		extractTerms(name, value, emit)
+		runWithLabels(procedure, inputHash, func() { extractTerms(name, value, emit) })
 	}
 	return definition
 }

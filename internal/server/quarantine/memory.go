@@ -81,6 +81,7 @@ func WatchMemory(ctx context.Context) {
 // runningCall is a goroutine of a wrapped procedure or index function.
 type runningCall struct {
 	Report
+	number uint64
 	// initialBytes is the resident memory at the start of the call.
 	initialBytes uint64
 	// entryFunction is the outermost function of the application on the goroutine's stack.
@@ -88,23 +89,25 @@ type runningCall struct {
 }
 
 func (c *runningCall) crashProcess(residentBytes, limit uint64) {
-	setLabels(c.Procedure, c.InputHash)
-	panic(fmt.Sprintf("%s has exhausted the node's memory in %s: %d bytes are resident, %d were at the start of the call, and the limit is %d",
-		describeCode(c.Procedure), c.entryFunction, residentBytes, c.initialBytes, limit))
+	message := fmt.Sprintf("%s has exhausted the node's memory in %s: %d bytes are resident, %d were at the start of the call, and the limit is %d",
+		describeCode(c.Procedure), c.entryFunction, residentBytes, c.initialBytes, limit)
+	// A new goroutine keeps the labels, which the deferred calls of this one would remove.
+	runWithLabels(c.Procedure, c.InputHash, func() { go func() { panic(message) }() })
+	select {}
 }
 
 // findCulprit returns the call during which the memory has grown by minBytes, and whose function has allocated minBytes
-// and most of the live heap. It returns nil unless exactly one input has such a call.
+// and most of the live heap in its slot. It returns nil unless there is exactly one such call.
 func findCulprit(residentBytes, minBytes uint64) (culprit *runningCall) {
 	owners := findHeapOwners(minBytes)
 	if len(owners) == 0 {
 		return nil
 	}
 	for _, call := range listRunningCalls() {
-		if call.initialBytes+minBytes > residentBytes || !slices.Contains(owners, call.entryFunction) {
+		if call.initialBytes+minBytes > residentBytes || !slices.Contains(owners, heapOwner{getSlotName(call.number), call.entryFunction}) {
 			continue
 		}
-		if culprit != nil && culprit.Report != call.Report {
+		if culprit != nil && culprit.number != call.number {
 			return nil
 		}
 		culprit = &call
@@ -112,15 +115,22 @@ func findCulprit(residentBytes, minBytes uint64) (culprit *runningCall) {
 	return culprit
 }
 
-// findHeapOwners returns the functions of the application under which minBytes, and most of the live heap, were allocated.
-func findHeapOwners(minBytes uint64) (owners []string) {
+// heapOwner is a function of the application that runs below one of slotFunctions.
+type heapOwner struct{ slotName, function string }
+
+// findHeapOwners returns those under which minBytes, and most of the live heap, were allocated.
+func findHeapOwners(minBytes uint64) (owners []heapOwner) {
+	isSlotName := map[string]bool{}
+	for index := range slotFunctions {
+		isSlotName[getSlotName(uint64(index))] = true
+	}
 	recordCount, _ := runtime.MemProfile(nil, false)
 	records := make([]runtime.MemProfileRecord, 2*recordCount)
 	recordCount, isComplete := runtime.MemProfile(records, false)
 	if !isComplete {
 		return nil
 	}
-	bytesByFunction, totalBytes := map[string]float64{}, 0.0
+	bytesByOwner, totalBytes := map[heapOwner]float64{}, 0.0
 	for _, record := range records[:recordCount] {
 		if record.InUseObjects() <= 0 {
 			continue
@@ -136,13 +146,17 @@ func findHeapOwners(minBytes uint64) (owners []string) {
 			var frame runtime.Frame
 			if frame, hasMore = frames.Next(); isApplicationFunction(frame.Function) && !slices.Contains(functions, frame.Function) {
 				functions = append(functions, frame.Function)
-				bytesByFunction[frame.Function] += byteCount
+			} else if isSlotName[frame.Function] {
+				for _, function := range functions {
+					bytesByOwner[heapOwner{frame.Function, function}] += byteCount
+				}
+				break
 			}
 		}
 	}
-	for function, byteCount := range bytesByFunction {
+	for owner, byteCount := range bytesByOwner {
 		if byteCount >= max(float64(minBytes), totalBytes/2) {
-			owners = append(owners, function)
+			owners = append(owners, owner)
 		}
 	}
 	return owners
@@ -162,10 +176,11 @@ func listRunningCalls() (calls []runningCall) {
 	for paragraph := range strings.SplitSeq(profile.String(), "\n\n") {
 		report, hasLabels := parseLabels(paragraph)
 		initialBytes, err := strconv.ParseUint(findLabel(paragraph, residentLabel), 16, 64)
-		if !hasLabels || err != nil {
+		number, numberErr := strconv.ParseUint(findLabel(paragraph, callLabel), 16, 64)
+		if !hasLabels || err != nil || numberErr != nil {
 			continue
 		}
-		call := runningCall{Report: report, initialBytes: initialBytes}
+		call := runningCall{Report: report, number: number, initialBytes: initialBytes}
 		for _, frame := range framePattern.FindAllStringSubmatch(paragraph, -1) {
 			if isApplicationFunction(frame[1]) {
 				call.entryFunction = frame[1]

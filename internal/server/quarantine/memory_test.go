@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -44,12 +45,16 @@ func TestOnlyTheOneCallThatHasTakenTheMemoryIsBlamed(t *testing.T) {
 	for name, test := range map[string]struct {
 		calls []call
 		// isBlamed is for the first call.
-		isBlamed bool
+		isBlamed, hasEqualInputs bool
+		// cachedCount calls follow, which return and leave their memory behind.
+		cachedCount int
 	}{
-		"one large call among later ones":    {[]call{{minBytes, 0}, {0, residentBytes}, {0, residentBytes - 1}}, true},
-		"several calls share the memory":     {[]call{{minBytes, 0}, {minBytes, 0}}, false},
-		"a long call beside other memory":    {[]call{{minBytes / 8, 0}}, false},
-		"the memory is from before the call": {[]call{{minBytes, residentBytes - 1}}, false},
+		"one large call among later ones":    {calls: []call{{minBytes, 0}, {0, residentBytes}, {0, residentBytes - 1}}, isBlamed: true},
+		"several calls share the memory":     {calls: []call{{minBytes, 0}, {minBytes, 0}, {minBytes, 0}}},
+		"calls with equal inputs share it":   {calls: slices.Repeat([]call{{minBytes / 8, 0}}, 2*len(slotFunctions)), hasEqualInputs: true},
+		"a long call beside other memory":    {calls: []call{{minBytes / 8, 0}}},
+		"short calls have filled a cache":    {calls: []call{{0, 0}}, cachedCount: 2 * len(slotFunctions)},
+		"the memory is from before the call": {calls: []call{{minBytes, residentBytes - 1}}},
 	} {
 		var calls sync.WaitGroup
 		isBlocked, release := make(chan struct{}), make(chan struct{})
@@ -61,8 +66,16 @@ func TestOnlyTheOneCallThatHasTakenTheMemoryIsBlamed(t *testing.T) {
 				return memory.Bytes(), err
 			})
 			residentLabelValue.Store(new(strconv.FormatUint(c.initialBytes, 16)))
-			calls.Go(func() { _, _ = procedure(nil, []byte{byte(index)}) })
+			input := []byte{byte(index)}
+			if test.hasEqualInputs {
+				input[0] = 0
+			}
+			calls.Go(func() { _, _ = procedure(nil, input) })
 			<-isBlocked
+		}
+		cache := make([]bytes.Buffer, test.cachedCount)
+		for index := range cache {
+			runWithLabels("p", uint64(index), func() { _, _ = cache[index].ReadFrom(io.LimitReader(zeroReader{}, minBytes/8)) })
 		}
 		runtime.GC()
 		culprit, expected := findCulprit(residentBytes, minBytes), Report{Procedure: "p", InputHash: xxhash.Sum64([]byte{0})}
@@ -71,5 +84,6 @@ func TestOnlyTheOneCallThatHasTakenTheMemoryIsBlamed(t *testing.T) {
 		}
 		close(release)
 		calls.Wait()
+		runtime.KeepAlive(cache)
 	}
 }
