@@ -61,6 +61,8 @@ type Session struct {
 	bodyDeadline time.Time
 	// bodyContext is nil unless s runs the body of RunChild or StartChild.
 	bodyContext context.Context
+	// isCanceledInTime reports that bodyContext has ended before its deadline.
+	isCanceledInTime atomic.Bool
 	// blockedCount counts the goroutines in an operation.
 	blockedCount atomic.Int32
 	// hasLostResult reports a result that was lost other than by a cancellation, so that no code has chosen to abort s.
@@ -275,7 +277,7 @@ func (s *Session) sendAbort(ctx context.Context) error {
 		s.recordFailure(cause)
 	}
 	request := protocol.Request{Kind: protocol.RequestAbort, Arguments: []byte(s.holder.id)}
-	if s.hasLostResult.Load() || s.parent != nil && hasTimedOut(ctx) {
+	if s.hasLostResult.Load() || s.parent != nil && s.hasTimedOut(ctx) {
 		request.Arguments = []byte(protocol.AfterTimeout)
 	}
 	response, err := s.sendUntilDecided(context.WithoutCancel(ctx), request, abortTimeout, nil)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -24,7 +25,7 @@ type sessionChild struct {
 	// caller started the child, which matters to a resumed Session.
 	caller *auth.Caller
 	// deadline is that of the context with which a future has started, or zero.
-	deadline futureDeadline
+	deadline time.Time
 	// interrupt ends the context of the child's goroutine. hasBody reports that this runs user code.
 	interrupt context.CancelCauseFunc
 	hasBody   bool
@@ -64,13 +65,10 @@ func (s *Session) addFailedChild(err error) *sessionChild {
 
 // startChild runs run on a new goroutine. The caller cannot recover its panic, so that fails the child, as in a procedure.
 func (s *Session) startChild(ctx context.Context, run childRunner) *sessionChild {
-	deadline, hasDeadline := ctx.Deadline()
-	if hasDeadline {
-		ctx = context.WithValue(ctx, futureDeadlineKey{}, futureDeadline(deadline))
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	c := s.addChild(cancel)
-	c.caller, c.deadline = auth.GetCaller(ctx), futureDeadline(deadline)
+	c.caller = auth.GetCaller(ctx)
+	c.deadline, _ = ctx.Deadline()
 	go runRecovering(func() (err error) {
 		c.result, err = run(ctx, c)
 		return err
@@ -216,7 +214,7 @@ func (c *sessionChild) rejectOutput(err error) {
 
 // Cancel implements nodeapi.Child.
 func (c *sessionChild) Cancel() {
-	if c.deadline.hasPassed() {
+	if nodeapi.HasPassed(c.deadline) {
 		// A child that still runs has timed out, and its context ends by itself. It must report that before the cancellation.
 		<-c.done
 	}

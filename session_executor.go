@@ -123,6 +123,7 @@ func (s *Session) runSubtransaction(ctx context.Context, future *sessionChild, b
 	child, err := s.beginChild(ctx, request)
 	if err == nil {
 		child.future, child.bodyContext = future, ctx
+		defer context.AfterFunc(ctx, func() { child.isCanceledInTime.Store(!hasTimedOut(ctx)) })()
 		_, err = child.runBody(ctx, body)
 	}
 	return err

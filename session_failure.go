@@ -32,7 +32,7 @@ func (s *Session) failAfterLostResult(ctx context.Context, err error) error {
 func (s *Session) abortIfTimedOut() {
 	switch {
 	case s == nil:
-	case s.bodyContext != nil && hasTimedOut(s.bodyContext):
+	case s.bodyContext != nil && s.hasTimedOut(s.bodyContext):
 		s.recordFailure(txerror.NewTimeout(CodeCanceled, "the subtransaction has reached the deadline of its context"))
 		_ = s.Abort(s.bodyContext) // A failed abort prevents the commit of the parent.
 	default:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/internal/protocol"
@@ -116,25 +115,21 @@ func (s *Session) updateState(transition func(*sessionState)) sessionState {
 // markDiscarded precedes the markFailed of an abort that the caller or another holder has requested. It has no effect
 // after a timeout of ctx, because a required operation that a timeout interrupts counts as failed.
 func (s *Session) markDiscarded(ctx context.Context) {
-	if !hasTimedOut(ctx) {
+	if !s.hasTimedOut(ctx) {
 		s.updateState(func(state *sessionState) { state.isDiscarded = state.isDiscarded || state.phase == sessionOpen })
 	}
 }
 
-// futureDeadline is a value of the context of a future. It also shows a timeout that a cancellation has overtaken.
-type futureDeadline time.Time
-
-type futureDeadlineKey struct{}
-
-func (d futureDeadline) hasPassed() bool {
-	return !time.Time(d).IsZero() && time.Until(time.Time(d)) <= 0
-}
-
-// hasTimedOut also reports the context of a future whose deadline has passed, or whose Wait has timed out.
+// hasTimedOut also reports the context of a future whose Wait has timed out, and a deadline whose timer a cancellation has overtaken.
 func hasTimedOut(ctx context.Context) bool {
 	_, isWaitTimeout := errors.AsType[waitTimeoutError](context.Cause(ctx))
-	deadline, _ := ctx.Value(futureDeadlineKey{}).(futureDeadline)
-	return isWaitTimeout || deadline.hasPassed() || nodeapi.HasTimedOut(ctx)
+	deadline, _ := ctx.Deadline()
+	return isWaitTimeout || nodeapi.HasPassed(deadline) || nodeapi.HasTimedOut(ctx)
+}
+
+// hasTimedOut is false if the body of s has been cancelled before its deadline, however late it returns.
+func (s *Session) hasTimedOut(ctx context.Context) bool {
+	return !s.isCanceledInTime.Load() && hasTimedOut(ctx)
 }
 
 // waitTimeoutError is the cause of the context of a future whose Wait has timed out.

@@ -30,3 +30,9 @@ In a session, a future's context carries its deadline, and `Cancel` lets a futur
 The price is in the safe direction. A cancellation just before the deadline can take effect just after it, and then refuses the commit.
 
 `TestEndAtOwnDeadlineHidesRequiredOperation` failed in 7 of its 9 combinations.
+
+That tester then found a gap and a regression in this version. A blocking call in a procedure and a session's `RunChild` had no stored deadline, so an errgroup's cancellation at the deadline still discarded the write, in 67 of 200 runs.
+And the future's deadline was a context value, which survives `WithoutCancel`: a detached transaction counted as timed out, in 12 of 12.
+
+The value is deleted. Wherever the end of a context is handled, its own deadline is now compared with the clock. A session's subtransaction notes a cancellation in time at once, because its body may return much later.
+The tests are `TestCancellationAtDeadlineHidesRequiredOperation` and `TestDetachedTransactionInheritsDeadlineOfFuture`.

@@ -12,6 +12,9 @@ func HasTimedOut(ctx context.Context) bool {
 	if err := ctx.Err(); err != nil {
 		return errors.Is(err, context.DeadlineExceeded)
 	}
-	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && time.Until(deadline) <= 0
+	deadline, _ := ctx.Deadline()
+	return HasPassed(deadline)
 }
+
+// HasPassed is false for the zero deadline of a context that has none.
+func HasPassed(deadline time.Time) bool { return !deadline.IsZero() && time.Until(deadline) <= 0 }

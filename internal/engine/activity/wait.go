@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/galloway-freight/fencetx/internal/nodeapi"
 	"github.com/galloway-freight/fencetx/txerror"
 )
 
@@ -142,8 +143,13 @@ func (a *Activity) parkForChildren(caller *callerContext, children childRange) {
 	a.addChildWait(childWait{childRange: children, parker: parker})
 	var onCancel func(cause *txerror.Error)
 	if awaited := children; caller.ctx != nil {
+		deadline := caller.deadline
 		onCancel = func(cause *txerror.Error) {
 			for _, child := range a.getChildren(awaited) {
+				// A cancellation can overtake the timer of the context.
+				if nodeapi.HasPassed(deadline) {
+					child.recordTimeoutOrLoss()
+				}
 				child.interruptByContext(appendWait(cause, child.describeWait()))
 			}
 		}

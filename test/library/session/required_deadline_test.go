@@ -155,3 +155,63 @@ func TestEndAtOwnDeadlineHidesRequiredOperation(t *testing.T) {
 		}
 	})
 }
+
+// Another goroutine cancels the context of a blocking call or child, as an errgroup does after a socket's timeout.
+func TestCancellationAtDeadlineHidesRequiredOperation(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{Deadline: 30 * time.Second, StableLeaders: true})
+		client := cluster.Dial(0)
+		_, key, _ := fixture.NewKeys(t)
+		fixture.RequireNoError(t, fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, key, 0) }))
+		addAndSleep := func(ctx context.Context, tx *fencetx.Tx) error {
+			err := tx.Add(ctx, key, 1, 0, 999, fencetx.Required())
+			time.Sleep(2 * callTimeout)
+			return errors.Join(err, os.ErrDeadlineExceeded)
+		}
+		for name, run := range map[string]fixture.TxFunc{
+			"call":  func(ctx context.Context, tx *fencetx.Tx) error { return fixture.CallAt(ctx, tx, key, addAndSleep) },
+			"child": func(ctx context.Context, tx *fencetx.Tx) error { return tx.RunChild(ctx, addAndSleep) },
+		} {
+			for delay, expected := range map[time.Duration]error{callTimeout / 2: nil, callTimeout: fencetx.ErrInvalidArgument} {
+				root := func(ctx context.Context, tx *fencetx.Tx) error {
+					childContext, cancel := context.WithTimeout(ctx, callTimeout)
+					defer time.AfterFunc(delay, cancel).Stop()
+					_ = run(childContext, tx)
+					return nil
+				}
+				for range 8 {
+					procedureErr, sessionErr := fixture.RunRoot(ctx, client, root), client.RunTransaction(ctx, root)
+					if !errors.Is(procedureErr, expected) || !errors.Is(sessionErr, expected) {
+						t.Errorf("%s, cancelled after %v: the procedure returned %v and the session %v, expected %v", name, delay, procedureErr, sessionErr, expected)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestDetachedTransactionInheritsDeadlineOfFuture(t *testing.T) {
+	virtualtest.Run(t, func(t *testing.T) {
+		ctx, cluster := fixture.StartCluster(t, fencetxtest.Options{StableLeaders: true})
+		client, detachedErrors := cluster.Dial(0), make(chan error, 1)
+		_, key, _ := fixture.NewKeys(t)
+		fixture.RequireNoError(t, fixture.RunRoot(ctx, client, func(ctx context.Context, tx *fencetx.Tx) error { return tx.PutCounter(ctx, key, 0) }))
+		discardAdd := func(ctx context.Context, tx *fencetx.Tx) error {
+			_ = tx.RunChild(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+				return errors.Join(tx.Add(ctx, key, 1, 0, 999, fencetx.Required()), os.ErrInvalid)
+			})
+			return nil
+		}
+		fixture.RequireNoError(t, client.RunTransaction(ctx, func(ctx context.Context, tx *fencetx.Tx) error {
+			childContext, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			_, _ = tx.StartChild(childContext, func(ctx context.Context, _ *fencetx.Tx) error {
+				<-ctx.Done()
+				detachedErrors <- client.RunTransaction(fencetx.DetachContext(context.WithoutCancel(ctx)), discardAdd)
+				return ctx.Err()
+			}).Wait(ctx)
+			return nil
+		}))
+		fixture.RequireNoError(t, fixture.ReceiveValue(ctx, t, detachedErrors))
+	})
+}
