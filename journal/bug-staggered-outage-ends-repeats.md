@@ -14,4 +14,4 @@
 | Prefer other sites for a second after any loss of a node | Every single crash would send a whole site's load over long round trips. |
 | Send only the repeat to another site | It would work. The lost node must reach the connection pool with each attempt, from the library's, freight's and TypeScript's loops, and a gateway may still forward the repeat to a coordinator of the failing site. |
 
-The limits state the behaviour. `TestCrashingRequestSparesTheOtherNodes` shows the refusal itself.
+It is in the known issues. `TestCrashingRequestSparesTheOtherNodes` shows the refusal itself.
